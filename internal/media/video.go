@@ -66,6 +66,8 @@ type Video struct {
 	// The colour properties use ffmpeg's names and are empty if unknown.
 	ColorSpace, ColorPrimaries, ColorTransfer string
 	IsFullRange                               bool `json:",omitempty"`
+	// HasContainerColors means that the container states a colour property which the first frame does not.
+	HasContainerColors bool `json:",omitempty"`
 
 	// MayExceedFrameRate means that the header or the first packets suggest passages above the nominal rate.
 	MayExceedFrameRate bool `json:"-"`

@@ -179,6 +179,22 @@ func TestProResTakesItsColorsFromTheContainer(t *testing.T) {
 	requireOrangeFrames(t, probeTitle(t, generateTaggedProRes(t)).encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
 }
 
+func TestHDRTakesItsColorsFromTheContainer(t *testing.T) {
+	t.Parallel()
+	const untagged = " -vf setparams=colorspace=unknown:color_primaries=unknown:color_trc=unknown"
+	for _, options := range []string{fastHEVCOptions, "-c:v libaom-av1 -usage realtime -cpu-used 8", h264Options} {
+		path := writeTemporaryFile(t, "untagged", generateColorPart(t, "mp4", "PQ", 5, options+untagged))
+		for extension, muxerOptions := range map[string]string{"mp4": "-movflags write_colr", "mkv": ""} {
+			title := probeTitle(t, generateFile(t, extension,
+				"-i %s -c copy -colorspace bt2020nc -color_primaries bt709 -color_trc smpte2084 %s", path, muxerOptions))
+			requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
+			require.NoError(t, title.reviewProbeOfRevision2(t))
+			title.editTitleData(t, func(data *titleData) { data.Description.Video.ColorTransfer = "" })
+			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "colours of the first")
+		}
+	}
+}
+
 // generateOrientedSource returns frames that filter has turned, and an SEI message with the h264_metadata options that undo it.
 func generateOrientedSource(t *testing.T, extension, filter, options string) []byte {
 	options = h264Options + "-an -bsf:v h264_metadata=display_orientation=insert:" + options

@@ -2,10 +2,12 @@ package ffmpeg
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -95,6 +97,36 @@ func TestMatroskaCropIsApplied(t *testing.T) {
 		title := probeTitle(t, generateCroppedSquare(t, options[0], options[1]))
 		require.Equal(t, expectedSize, fmt.Sprintf("%dx%d", title.Manifest.Tracks[0].Width, title.Manifest.Tracks[0].Height))
 		title.requireCentredSquare(t)
+	}
+}
+
+func TestCleanApertureIsApplied(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		entryType, options string
+		fractions          [8]int32
+		expectedSize       string
+	}{
+		{"avc1", h264Options + "-vf pad=360:200:40:20:white", [8]int32{320, 1, 180, 1, 20, 1, 10, 1}, "320x180"},
+		{"apcn", "-c:v prores -vf pad=330:186:0:0:white", [8]int32{640, 2, 540, 3, -10, 2, -3, 1}, "320x180"},
+		{"hev1", hevcOptions + "-vf scale=160:180", [8]int32{120, 1, 180, 1, 0, 1, 0, 1}, "240x180"},
+		// The second edit leaves the demultiplexing to ffmpeg.
+		{"mp4v", "-c:v mpeg4 -q:v 2 -vf pad=360:200:40:20:white", [8]int32{320, 1, 180, 1, 20, 1, 10, 1}, "320x180"},
+		{"avc1", h264Options, [8]int32{400, 1, 180, 1, 0, 1, 0, 1}, "320x180"},
+	} {
+		data := generateSquare(t, "mov", "320x180", test.options)
+		if test.entryType == "mp4v" {
+			data = rewriteTrack(t, data, 0, func(track *mp4.TrakBox) {
+				edits := track.Edts.Elst[0]
+				edits.Entries = append(edits.Entries, edits.Entries[0])
+			})
+		}
+		aperture, err := binary.Append(nil, binary.BigEndian, test.fractions)
+		require.NoError(t, err)
+		title := probeTitle(t, addSampleEntryBox(data, test.entryType, "clap", aperture))
+		require.Equal(t, test.expectedSize, fmt.Sprintf("%dx%d", title.Manifest.Tracks[0].Width, title.Manifest.Tracks[0].Height))
+		title.requireCentredSquare(t)
+		require.NoError(t, title.reviewProbeOfRevision2(t))
 	}
 }
 

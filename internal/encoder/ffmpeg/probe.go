@@ -125,6 +125,8 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 	case description.Format == media.FormatMP4 && p.tables != nil:
 		if video := description.Video; video != nil && p.tables.IsVideoProtected(video.ID) {
 			return problem.Errorf(problem.UnsupportedMedia, "the video is protected by DRM (Common Encryption)")
+		} else if video != nil {
+			p.tables.ApplyAperture(video)
 		}
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		return nil

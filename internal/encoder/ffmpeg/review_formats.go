@@ -69,6 +69,8 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 		return nil
 	case current.Orientation != stored.Orientation:
 		return newDefect("the orientation that the frames state was ignored")
+	case current.Crop != stored.Crop:
+		return newDefect("the container's crop was ignored")
 	case transcode.InferConversion(current) != transcode.InferConversion(stored):
 		return newDefect("the colours of the first frames were converted wrongly")
 	case !current.CanChangeSize():

@@ -43,8 +43,10 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 			return err
 		}
 	}
-	if report.Codec == "prores" && (report.ColorSpace == "" || report.ColorSpace == "gbr") {
-		return s.readContainerColors(ctx)
+	if s.mayHideContainerColors() {
+		if err := s.readContainerColors(ctx); err != nil {
+			return err
+		}
 	}
 	isMPEGVideo := report.Codec == "mpeg1video" || report.Codec == "mpeg2video"
 	if s.Description.Format == media.FormatMPEGPS && !isMPEGVideo && s.hasSharedPackets(report) {
@@ -58,6 +60,16 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 	return nil
 }
 
+// mayHideContainerColors reports whether the decoder can have replaced a colour property of the container with an empty one.
+func (s Scanner) mayHideContainerColors() bool {
+	video, format := s.Description.Video, s.Description.Format
+	if video.Codec == "prores" {
+		return video.ColorSpace == "" || video.ColorSpace == "gbr"
+	}
+	return (video.Codec == "hevc" || video.Codec == "av1") && (format == media.FormatMP4 || format == media.FormatMatroska) &&
+		slices.Contains([]string{video.ColorSpace, video.ColorPrimaries, video.ColorTransfer}, "")
+}
+
 // readContainerColors restores the container's colour description, which the decoder has replaced with an empty one.
 func (s Scanner) readContainerColors(ctx context.Context) error {
 	video := s.Description.Video
@@ -67,8 +79,17 @@ func (s Scanner) readContainerColors(ctx context.Context) error {
 		return err
 	}
 	declared := head.Streams[0]
-	video.ColorSpace, video.ColorPrimaries = declared.ColorSpace, cmp.Or(video.ColorPrimaries, declared.ColorPrimaries)
-	video.ColorTransfer = cmp.Or(video.ColorTransfer, declared.ColorTransfer)
+	if video.Codec == "prores" {
+		video.ColorSpace = ""
+	}
+	for name, declaredName := range map[*string]string{
+		&video.ColorSpace: declared.ColorSpace, &video.ColorPrimaries: declared.ColorPrimaries,
+		&video.ColorTransfer: declared.ColorTransfer,
+	} {
+		if *name == "" && declaredName != "" {
+			*name, video.HasContainerColors = declaredName, true
+		}
+	}
 	return nil
 }
 

@@ -115,7 +115,7 @@ func InferFrameConversion(video *media.Video, frame media.FrameFormat) ColorConv
 	selectName := func(frameName, streamName string) string {
 		if !slices.Contains([]string{"unknown", "reserved", "gbr"}, frameName) {
 			return frameName
-		} else if video.Codec == "h264" || video.Codec == "hevc" {
+		} else if video.Codec == "h264" || video.Codec == "hevc" && !video.HasContainerColors {
 			return "" // The probe has taken the names of the stream from these decoders too.
 		}
 		return streamName

@@ -128,6 +128,7 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables,
 			reader.PlanReads(container.Sample{Offset: offset, Size: size + firstPacketsBytes})
 			payload, err = reader.CopyRange(offset+headerSize, size-headerSize)
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
+			tables.hideApertures(offset + headerSize)
 			if tables.addMovie(payload); tables.movie.findBox("mvex") == nil {
 				tables.closeOpenEdits(offset + headerSize)
 			}
