@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -141,4 +142,16 @@ func TestReviewFindsJoinedRecordings(t *testing.T) {
 	title := probeTitle(t, joinedSource{extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions}.generateSource(t))
 	title.editTitleData(t, func(data *titleData) { data.Passages = nil })
 	require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
+}
+
+func TestLargeLiveRecordingJoinedWithAShortOne(t *testing.T) {
+	t.Parallel()
+	long := generateLargeSource(t, "mkv", "-live 1", 200)
+	require.Greater(t, len(long), container.MaxScannedBytes)
+	for _, seconds := range []int{1, 4, 24} {
+		short := generateLargeSource(t, "mkv", "-live 1", seconds)
+		for _, data := range [][]byte{slices.Concat(long, short), slices.Concat(short, long)} {
+			require.InDelta(t, 200+seconds, probeTitle(t, data).Manifest.Duration.Seconds(), 0.3)
+		}
+	}
 }

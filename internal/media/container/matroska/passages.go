@@ -8,12 +8,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
-// ebmlHeaderBytes reaches the document type of any EBML header.
-const ebmlHeaderBytes = 64
+const (
+	// ebmlHeaderBytes reaches the document type of any EBML header.
+	ebmlHeaderBytes = 64
+	// headBytes covers a first recording that has only one cluster.
+	headBytes = 6 << 20
+	// maxClusterReordering is the largest fall of the times of sampled clusters that causes no search for restarts.
+	maxClusterReordering = 2 * time.Second
+)
 
 var ebmlSignature = binary.BigEndian.AppendUint32(nil, idEBML)
 
@@ -103,20 +108,29 @@ func findLaterFiles(reader *container.Reader, start int64) ([]container.Passage,
 	return container.SplitAt(offsets, reader.Size()), nil
 }
 
-// mayRestart reports whether the source is small, or the times of a sample of its clusters fall.
+// mayRestart reports whether the source is small, another file starts within its head, or the times of its sampled clusters fall.
 func (m *Metadata) mayRestart(reader *container.Reader) (bool, error) {
 	if reader.Size() <= container.MaxScannedBytes {
 		return true, nil
 	}
-	tick, latest := m.getTickDuration(), int64(0)
-	for index := range int64(container.SampleCount) {
-		cluster, err := findLaterCluster(reader, reader.Size()*(2*index+1)/(2*container.SampleCount))
-		if err != nil || cluster.Offset < reader.Size() && time.Duration(latest-cluster.PTS)*tick > media.MaxInterleaveError {
-			return true, err
-		}
-		latest = max(latest, cluster.PTS)
+	headEnd := min(m.firstCluster+headBytes, reader.Size())
+	offset, err := reader.FindSignature(m.firstCluster, headEnd, ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
+	if offset < headEnd || err != nil {
+		return true, err
 	}
-	return false, nil
+	// A restart shows if the recording before it is longer than the distance of the samples, so that distance grows with the offset.
+	last, err := (&Index{FirstCluster: m.firstCluster}).findClusterBefore(reader, reader.Size(), 0)
+	for offset, latest := m.firstCluster, int64(0); err == nil; {
+		var cluster container.Sample
+		if cluster, err = findLaterCluster(reader, offset); err != nil || cluster.Offset >= reader.Size() {
+			break
+		} else if time.Duration(latest-cluster.PTS)*m.getTickDuration() > maxClusterReordering {
+			return true, nil
+		}
+		next := min(cluster.Offset+min(cluster.Offset/2, reader.Size()/container.SampleCount), last.Offset)
+		offset, latest = max(next, cluster.Offset+1), max(latest, cluster.PTS)
+	}
+	return false, err
 }
 
 // findLaterCluster is searchCluster up to the end of the source, with small first reads.
