@@ -6,8 +6,9 @@
 
 **Cause.** FLV lists no streams, so ffmpeg's analysis must reach the first tag of a stream. Its limit came from that tag's timestamp, not from its offset.
 
-**Fix.** In FLV, the analysis of encodes and of the probe's scans is limited by bytes alone: 4 MiB beyond the first tag of the stream.
+**Fix.** If a stream's first tag follows 0.5 s of the other, the analysis of encodes and of the probe's scans ends 32 KiB after that tag.
+A first version analysed 4 MiB of every FLV file. That hid damage, which the demuxer then reported before the first frame.
 
-**Cost.** An analysis can read 4 MiB instead of 1 s. Not measured. Nothing wrong was stored.
+**Cost.** None. Nothing wrong was stored.
 
 **Tests.** TestSparseVideoPlaysAsASequentialDecode, with video after the audio and audio after the video.

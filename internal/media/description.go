@@ -191,13 +191,14 @@ func (d *Description) FindEnd() time.Duration {
 // ListLateStreamArguments returns the options with which the analysis of ffmpeg reaches the first packet of each stream
 // in an FLV file, whose header lists none. A muxer can store sparse video minutes after the audio of the same time.
 func (d *Description) ListLateStreamArguments(streams ...*Stream) []string {
-	const analysisBytes = 4 << 20
-	if d.Format != FormatFLV {
-		return nil
-	}
+	// A longer analysis would report damage that it reads before the first frame, where that counts as an effect of a seek.
+	const analysisBytes = 32 << 10
 	var offset int64
 	for _, stream := range streams {
 		offset = max(offset, stream.StartOffset)
+	}
+	if d.Format != FormatFLV || offset == 0 {
+		return nil
 	}
 	return []string{"-analyzeduration", "100G", "-probesize", fmt.Sprint(offset + analysisBytes)}
 }

@@ -34,6 +34,24 @@ func lacksDeclaredFLVStream(source *io.SectionReader, head *report) (bool, error
 	return flags[0]&videoFlag != 0 && lacksPackets("video") || flags[0]&audioFlag != 0 && lacksPackets("audio"), err
 }
 
+// markLateStream sets StartOffset of an FLV stream, unless its first packet lies within the first moments of the file.
+func (r *report) markLateStream(stream *media.Stream) {
+	const maxLead = 500 * time.Millisecond
+	if r.Format.Name != media.FormatFLV {
+		return
+	}
+	var times []time.Duration
+	for _, entry := range r.Entries {
+		if entry.Type == "packet" && entry.DTS != nil {
+			times = append(times, time.Duration(*entry.DTS)*time.Millisecond)
+		}
+		if entry.StreamIndex == stream.Index && len(times) > 0 && slices.Max(times)-times[0] < maxLead {
+			return
+		}
+	}
+	stream.StartOffset = stream.FirstPacketOffset
+}
+
 // AddLateStream adds the MPEG stream with id, if it is decodable. section starts at startOffset
 // of the source, just before the stream, and its timestamps are timestampOffset too low.
 func AddLateStream(

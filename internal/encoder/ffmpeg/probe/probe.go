@@ -92,13 +92,13 @@ func describeHead(
 		case len(stream.packets) == 0:
 		case stream.Type == "video":
 			description.Video = describeVideo(&stream, description.Format, description.DeclaredDuration)
-			setStartOffset(description, &description.Video.Stream)
+			head.markLateStream(&description.Video.Stream)
 			if err := (Scanner{runner, source, description}).examineBitstream(ctx, &stream); err != nil {
 				return nil, err
 			}
 		case len(stream.frames) > 0:
 			audio := describeAudio(&stream)
-			setStartOffset(description, &audio.Stream)
+			head.markLateStream(&audio.Stream)
 			description.Audio = append(description.Audio, audio)
 		}
 	}
@@ -112,12 +112,6 @@ func describeHead(
 	description.Warnings = listIgnoredStreams(description)
 	description.SetOrigin()
 	return description, Scanner{runner, source, description}.markUnreliableSeeks(ctx)
-}
-
-func setStartOffset(description *media.Description, stream *media.Stream) {
-	if description.Format == media.FormatFLV {
-		stream.StartOffset = stream.FirstPacketOffset
-	}
 }
 
 // needsMorePackets reports whether the first packets of the source hold too few of stream.
