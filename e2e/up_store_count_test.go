@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,9 +16,14 @@ func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
 	cluster := startCluster(t, buildFakeArguments()...)
 	directory := cluster.DataDirectory
 	fetchSyntheticSegment(t, cluster, 0)
+	require.NoError(t, cluster.Stop())
+	backup := t.TempDir()
+	replaceStoreDirectories(t, backup, directory)
+	cluster = startClusterIn(t, directory, buildFakeArguments()...)
 	require.Contains(t, runProgram(t, playheadPath, "store", "remove", "--data-dir", directory, "2"), "named store-1 (--id 2)")
 	require.NoError(t, cluster.Stop())
 	requireStartFailure(t, "a store of 2 nodes", directory, buildFakeArguments("--stores=1")...)
+	requireStartFailure(t, "expected at most 14", directory, buildFakeArguments("--stores=15")...)
 	for _, test := range []struct{ count, expected string }{
 		{"3", "any 0 of 2 nodes"}, // The count from before the removal does not undo it.
 		{"2", "any 0 of 2 nodes"},
@@ -24,6 +31,13 @@ func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
 	} {
 		cluster = startClusterIn(t, directory, buildFakeArguments("--stores="+test.count)...)
 		require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", directory), test.expected)
+		require.NoError(t, cluster.Stop())
+	}
+	replaceStoreDirectories(t, directory, backup)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store-3")))
+	for _, arguments := range [][]string{{"--stores=3"}, nil} {
+		cluster = startClusterIn(t, directory, buildFakeArguments(arguments...)...)
+		require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", directory), "any 1 of 3 nodes", "after the restore")
 		require.NoError(t, cluster.Stop())
 	}
 }

@@ -27,6 +27,8 @@ type layout struct {
 	StoreCount int `json:"stores"`
 	// RequestedCount is the latest --stores that the store has matched. It is 0 while that equals StoreCount.
 	RequestedCount int `json:"requested,omitempty"`
+	// PendingCount is a --stores above StoreCount that the store has neither accepted nor refused yet, or 0.
+	PendingCount int `json:"pending,omitempty"`
 	// IsCreating is true until the store exists. From then on, empty node directories are an error.
 	IsCreating bool `json:"creating,omitempty"`
 	// IsGrowing is true until all StoreCount nodes are members and hold their share of the old segments.
@@ -90,11 +92,10 @@ func resolveLayout(directory string, requestedStoreCount int) (layout, error) {
 		return stored, err
 	case stored.Format != layoutFormat:
 		return stored, fmt.Errorf("%s has format %d, expected %d", path, stored.Format, layoutFormat)
-	case requestedStoreCount <= stored.StoreCount:
-		return stored, nil
+	case requestedStoreCount > stored.StoreCount:
+		stored.PendingCount = requestedStoreCount
 	default:
-		stored.RequestedCount = cmp.Or(stored.RequestedCount, stored.StoreCount)
-		stored.StoreCount, stored.IsGrowing = requestedStoreCount, true
+		return stored, nil
 	}
 	return stored, writeLayout(directory, stored)
 }

@@ -70,17 +70,18 @@ func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddres
 		timeout = growthAdviceTimeout
 	}
 	go func() { cancel(l.monitorStore(ctx, store, timeout)) }()
-	if err := l.checkStoreCount(ctx, store, reportWait); err != nil {
+	highestID, err := l.checkStoreCount(ctx, store, reportWait)
+	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	if err := l.growStore(ctx, store, storeAddresses, reportWait); errors.Is(err, model.ErrFull) {
+	if err := l.growStore(ctx, store, storeAddresses[:highestID], reportWait); errors.Is(err, model.ErrFull) {
 		return fmt.Errorf("%w: %w", errNeedsOperator, err)
 	} else if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	for offset, node := range nodes {
-		isRemoved := node.Role == RoleStore && store.GetRemovedNodes().Contains(model.NodeID(offset+1))
-		if !isRemoved && !l.waitForNode(ctx, node) {
+		isUnused := node.Role == RoleStore && (offset >= highestID || store.GetRemovedNodes().Contains(model.NodeID(offset+1)))
+		if !isUnused && !l.waitForNode(ctx, node) {
 			return context.Cause(ctx)
 		}
 	}
@@ -104,36 +105,51 @@ func (l *launcher) monitorStore(ctx context.Context, store *admin.Client, advice
 	return ctx.Err()
 }
 
-// checkStoreCount compares the requested number of members with the layout, whose removed nodes do not count.
-// It returns errLayoutChanged after it has added nodes to the layout.
-func (l *launcher) checkStoreCount(ctx context.Context, store *admin.Client, reportWait func(error)) error {
-	if l.requestedStoreCount == 0 {
-		return nil
-	}
-	if err := retryUntilSuccess(ctx, store.CheckReadiness, reportWait); err != nil {
+// checkStoreCount compares the requested number of members with the store and the layout, whose removed nodes do not
+// count. It returns the highest ID that is to be a member, or errLayoutChanged after it has added nodes to the layout.
+func (l *launcher) checkStoreCount(ctx context.Context, store *admin.Client, reportWait func(error)) (int, error) {
+	var status storeclient.Status
+	err := retryUntilSuccess(ctx, func() (err error) {
+		if err = store.CheckReadiness(); err == nil {
+			status, err = store.GetStatus(ctx)
+		}
 		return err
+	}, reportWait)
+	if err != nil {
+		return 0, err
 	}
-	removedCount := store.GetRemovedNodes().Len()
-	previousCount, memberCount := cmp.Or(l.layout.RequestedCount, l.layout.StoreCount), l.layout.StoreCount-removedCount
-	switch highestID := l.requestedStoreCount + removedCount; {
-	case highestID == l.layout.StoreCount && l.requestedStoreCount == previousCount:
-		return nil
-	case highestID == l.layout.StoreCount:
-		l.layout.RequestedCount = l.requestedStoreCount
-		return writeLayout(l.config.DataDirectory, l.layout)
-	case highestID > l.layout.StoreCount && l.requestedStoreCount == previousCount: // A repeated command must not undo a removal.
-		l.printf("--stores is still %d, but `playhead store remove` has left %d nodes; to grow again, start once with --stores %[2]d",
-			l.requestedStoreCount, memberCount)
-		return nil
-	case highestID < l.layout.StoreCount:
-		return fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
-			l.requestedStoreCount, l.config.DataDirectory, memberCount)
+	stored := l.layout
+	highestID, err := l.applyStoreCount(len(status.Members), store.GetRemovedNodes().Len())
+	if l.layout.PendingCount = 0; l.layout != stored {
+		err = cmp.Or(writeLayout(l.config.DataDirectory, l.layout), err)
+	}
+	return highestID, err
+}
+
+// applyStoreCount is checkStoreCount on l.layout in memory.
+func (l *launcher) applyStoreCount(memberCount, removedCount int) (int, error) {
+	previousCount := cmp.Or(l.layout.RequestedCount, l.layout.StoreCount)
+	requestedCount := cmp.Or(l.requestedStoreCount, l.layout.PendingCount, previousCount)
+	switch highestID := requestedCount + removedCount; {
+	case requestedCount == previousCount: // A repeated command must undo neither a removal nor a restore.
+		if l.requestedStoreCount != 0 && highestID > l.layout.StoreCount {
+			l.printf("--stores is still %d, but `playhead store remove` has left %d nodes; to grow again, start once with --stores %[2]d",
+				requestedCount, l.layout.StoreCount-removedCount)
+		}
+		return min(max(highestID, memberCount+removedCount), l.layout.StoreCount), nil
+	case requestedCount < memberCount:
+		return 0, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
+			requestedCount, l.config.DataDirectory, memberCount)
 	case highestID > model.MaxNodeCount:
-		return fmt.Errorf("--stores is %d, expected at most %d, because the IDs of %d removed nodes cannot be used again",
-			l.requestedStoreCount, model.MaxNodeCount-removedCount, removedCount)
+		return 0, fmt.Errorf("--stores is %d, expected at most %d, because the IDs of %d removed nodes cannot be used again",
+			requestedCount, model.MaxNodeCount-removedCount, removedCount)
 	default:
-		l.layout.StoreCount, l.layout.RequestedCount, l.layout.IsGrowing = highestID, l.requestedStoreCount, true
-		return cmp.Or(writeLayout(l.config.DataDirectory, l.layout), errLayoutChanged)
+		l.layout.RequestedCount, l.layout.IsGrowing = requestedCount, l.layout.IsGrowing || requestedCount > memberCount
+		if highestID <= l.layout.StoreCount {
+			return highestID, nil
+		}
+		l.layout.StoreCount = highestID
+		return 0, errLayoutChanged
 	}
 }
 
