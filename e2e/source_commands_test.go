@@ -587,3 +587,12 @@ func TestManifestRefusesChunksInTheOrderOfAPattern(t *testing.T) {
 	f.runCommand(formatCommand(1, 2, 10))
 	f.runCommand(formatCommand(2, 1) + " --force")
 }
+
+func TestOnboardAcceptsAnotherSpellingOfTheArchiveAsManifests(t *testing.T) {
+	t.Parallel()
+	f := newCommandFixture(t)
+	f.writeGCMChunks("archive/film")
+	f.runCommand(onboardCommandPrefix + "--aes-keys aes")
+	f.runCommand(onboardCommandPrefix + "--aes-keys aes --force --manifests ./archive/")
+	f.requireTitle("film.playhead", "key", "first")
+}

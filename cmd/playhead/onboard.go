@@ -84,7 +84,7 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	if config.Writer.Store, err = objectstore.OpenExisting(cmp.Or(o.manifestLocation, location)); err != nil {
 		return fmt.Errorf("--manifests: %w", err)
 	}
-	config.HasSeparateManifests = o.manifestLocation != "" && o.manifestLocation != location
+	config.HasSeparateManifests = o.manifestLocation != "" && !isSameLocation(o.manifestLocation, location)
 	config.ExcludedPatterns = appendNestedLocation(config.ExcludedPatterns, location, o.manifestLocation)
 	if config.Writer.Recipients, err = o.loadRecipients(); err != nil {
 		return err

@@ -48,24 +48,30 @@ func listShortChunks(chunks []*sealed.Chunk) (indexes []int) {
 	return indexes
 }
 
-// listUnprovenKeys returns, for a title with several AES keys, the indexes at which the manifest replaced is not
-// known to have the same key. For a new title it returns only the middle one, which a table in another order has wrong.
+// listUnprovenKeys returns the indexes at which the manifest replaced is not known to have the same AES key. Where one
+// key replaces another in a run of chunks, it returns only the ends of the run. For a new title with
+// several keys it returns only the middle index, which a table in another order has wrong.
 func (c *Config) listUnprovenKeys(
 	ctx context.Context, replaced objectstore.Object, chunks []*sealed.Chunk,
 ) (indexes []int, _ error) {
-	lastKey := chunks[len(chunks)-1].Key
-	hasOtherKey := func(chunk *sealed.Chunk) bool { return !bytes.Equal(chunk.Key, lastKey) }
-	if chunks[0].Cipher != sealed.CipherGCM || !slices.ContainsFunc(chunks, hasOtherKey) {
+	lastIndex := len(chunks) - 1
+	hasOneKey := !slices.ContainsFunc(chunks, func(chunk *sealed.Chunk) bool { return !bytes.Equal(chunk.Key, chunks[0].Key) })
+	if chunks[0].Cipher != sealed.CipherGCM || replaced.Revision == "" && hasOneKey {
 		return nil, nil
 	} else if replaced.Revision == "" {
-		return []int{(len(chunks) - 1) / 2}, nil
+		return []int{lastIndex / 2}, nil
 	}
 	oldChunks, err := c.readChunks(ctx, replaced)
 	if err != nil && !problem.GetCode(err).IsPermanent() {
 		return nil, err
 	}
-	for index, chunk := range chunks[:len(chunks)-1] {
-		if index >= len(oldChunks) || !bytes.Equal(chunk.Key, oldChunks[index].Key) {
+	oldKeys := make([]string, len(chunks))
+	for index, chunk := range oldChunks[:min(len(oldChunks), len(chunks))] {
+		oldKeys[index] = string(chunk.Key)
+	}
+	for index, chunk := range chunks[:lastIndex] {
+		isInsideRun := hasOneKey && index > 0 && oldKeys[index-1] == oldKeys[index] && oldKeys[index] == oldKeys[index+1]
+		if string(chunk.Key) != oldKeys[index] && !isInsideRun {
 			indexes = append(indexes, index)
 		}
 	}

@@ -52,17 +52,15 @@ func (c *Config) needsRepair(ctx context.Context, directory string, replaced obj
 	return false, err
 }
 
-// findOtherKey returns the first index at which GetKeys has another key than a title with one key for each chunk, or -1.
+// findOtherKey returns the first index at which GetKeys has another AES key than chunks, or -1.
 func (c *Config) findOtherKey(ctx context.Context, directory string, chunks []*sealed.Chunk) int {
-	if chunks[0].Cipher != sealed.CipherGCM || bytes.Equal(chunks[0].Key, chunks[len(chunks)-1].Key) {
+	if chunks[0].Cipher != sealed.CipherGCM {
 		return -1
 	}
-	// A run that repairs some titles need not have the keys of the others.
-	if keys, _ := c.GetKeys(ctx, directory); len(keys.AESKeys) == len(chunks) {
-		for index, chunk := range chunks {
-			if !bytes.Equal(chunk.Key, keys.AESKeys[index]) {
-				return index
-			}
+	keys, _ := c.GetKeys(ctx, directory) // A run that repairs some titles need not have the keys of the others.
+	for index, chunk := range chunks {
+		if key, err := keys.selectAESKey(index, len(chunks)); err == nil && !bytes.Equal(chunk.Key, key) {
+			return index
 		}
 	}
 	return -1

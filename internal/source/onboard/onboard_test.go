@@ -203,20 +203,39 @@ func TestPartialMiddleChunkIsRefused(t *testing.T) {
 	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
 }
 
-func TestKeysOfChunksInAnotherOrderAreRefusedAndRepaired(t *testing.T) {
-	f := newFixture(t)
-	var keys [][]byte
+// writeTitleWithChunkKeys stores the title "film" with one key for each chunk.
+func (f *fixture) writeTitleWithChunkKeys() (keys [][]byte) {
 	for index, part := range slices.Collect(slices.Chunk(f.plaintext, chunkBytes)) {
 		keys = append(keys, bytes.Repeat([]byte{byte(index)}, 32))
 		block, _ := aes.NewCipher(keys[index])
 		aead, _ := cipher.NewGCMWithRandomNonce(block)
 		f.writeObject(fmt.Sprint("film/part-", index), aead.Seal(nil, nil, part, fmt.Appendf(nil, "film#%d", index)))
 	}
-	requireOutcome := func(expected Outcome, aesKeys ...[]byte) {
-		t.Helper()
-		f.config.GetKeys = func(context.Context, string) (Keys, error) { return Keys{AESKeys: aesKeys}, nil }
-		require.Equal(t, map[string]Outcome{"film": expected}, f.runOnboarding())
-	}
+	return keys
+}
+
+func (f *fixture) requireOutcome(expected Outcome, aesKeys ...[]byte) {
+	f.Helper()
+	f.config.GetKeys = func(context.Context, string) (Keys, error) { return Keys{AESKeys: aesKeys}, nil }
+	require.Equal(f, map[string]Outcome{"film": expected}, f.runOnboarding())
+}
+
+func TestOneKeyNeverReplacesTheRightKeysOfChunks(t *testing.T) {
+	f := newFixture(t)
+	keys := f.writeTitleWithChunkKeys()
+	f.requireOutcome(Written, keys[3])
+	f.config.ChecksAllKeys = true
+	f.requireOutcome(Written, keys...)
+	f.requireOutcome(Skipped, keys[3])
+	f.config.ShouldReplace = true
+	f.requireOutcome(Failed, keys[3])
+	_, err := f.readTitle("film.playhead")
+	require.NoError(t, err)
+}
+
+func TestKeysOfChunksInAnotherOrderAreRefusedAndRepaired(t *testing.T) {
+	f := newFixture(t)
+	keys, requireOutcome := f.writeTitleWithChunkKeys(), f.requireOutcome
 	requireOutcome(Failed, keys[0], keys[2], keys[1], keys[3])
 	f.writeUncheckedManifest()
 	f.config.ChecksAllKeys = true
