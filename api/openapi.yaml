@@ -23,6 +23,12 @@ paths:
           in: query
           description: Selects the subdirectories and then the titles directly in this path, in natural order. The root is "" or "/".
           schema: {type: string}
+        - name: listing_id
+          in: query
+          description: >-
+            A random text for one walk of directories. With directory and without q, the page comes from a scan that began after
+            the first request with this text, includes empty subdirectories, and is source_unavailable if the directory is unreadable.
+          schema: {type: string, maxLength: 64}
         - name: q
           in: query
           description: Selects the titles, at any depth in directory, whose path contains every word, ignoring case and accents.

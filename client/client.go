@@ -35,6 +35,9 @@ type ListOptions struct {
 	Directory string
 	// Query selects the titles, at any depth in Directory, whose path contains all of its words.
 	Query string
+	// ListingID is a random text of up to 64 bytes for one walk of directories. Each page of Directory
+	// then shows what it held after the walk began, or fails if it cannot be read.
+	ListingID string
 }
 
 // ListTitles returns one page of titles.
@@ -42,6 +45,9 @@ func (c *Client) ListTitles(ctx context.Context, options ListOptions) (*TitleLis
 	query := url.Values{"cursor": {options.Cursor}, "name": {options.Name}, "q": {options.Query}}
 	if options.Directory != "" {
 		query.Set("directory", options.Directory)
+	}
+	if options.ListingID != "" {
+		query.Set("listing_id", options.ListingID)
 	}
 	if options.Limit != 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))

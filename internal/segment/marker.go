@@ -15,6 +15,8 @@ const (
 	TrackReplacements Track = 0x013
 	// TrackSidecarRevisions gains an object, which is the new sidecar revision, whenever the version's sidecars change.
 	TrackSidecarRevisions Track = 0x014
+	// TrackMounts gains an object, which lists the mounts on the title's path, whenever a gateway finds it on others.
+	TrackMounts Track = 0x018
 )
 
 // ErrSuperseded means that new segments would not match the stored ones of a version.

@@ -25,6 +25,32 @@ type ChunkInspector interface {
 	CheckChunksExist(ctx context.Context, chunkNames []string) error
 }
 
+// MountInspector is a Catalog whose titles can be missing because a disk is not mounted.
+type MountInspector interface {
+	// GetMountScope returns a token for the directories of the catalog, which is empty if it has none.
+	GetMountScope() string
+	// FindMounts returns the mounts, other than "/", on the paths of a title and of chunkNames. It fails if one is missing.
+	FindMounts(ctx context.Context, name string, chunkNames []string) ([]Mount, error)
+	// CheckMounts fails with problem.SourceUnavailable unless all the mounts of title name are mounted.
+	CheckMounts(ctx context.Context, name string, mounts []Mount) error
+}
+
+// DirectoryInspector is a Catalog that lists some inaccessible directories as empty.
+type DirectoryInspector interface {
+	// CheckDirectory fails with problem.SourceUnavailable if directory is one of them.
+	CheckDirectory(ctx context.Context, directory string) error
+}
+
+// Mount describes a mounted file system by what a reboot does not change. Its paths are percent-encoded.
+type Mount struct {
+	Point string `json:"point"`
+	Type  string `json:"type"`
+	// Root is the directory of the file system that appears at Point.
+	Root string `json:"root"`
+	// FileSystemID is empty if the file system stores none.
+	FileSystemID string `json:"file_system_id,omitempty"`
+}
+
 // Stamp identifies one state of one copy of a file. Every write changes it, but so do chmod and ln.
 type Stamp struct {
 	Inode uint64 `json:"inode"`

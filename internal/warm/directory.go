@@ -3,6 +3,7 @@ package warm
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/problem"
@@ -17,19 +18,29 @@ type selectedTitle struct {
 	isInDirectory bool
 }
 
+// directoryWalk finds the titles in directories.
+type directoryWalk struct {
+	gateway *retryingClient
+	// listingID makes a gateway read each directory anew, and fail if it cannot.
+	listingID string
+	// omissions has an error for each directory that is unavailable.
+	omissions []error
+}
+
 // expandDirectories keeps an ID that names neither a title nor a directory, so that its look-up reports the cause.
-func expandDirectories(ctx context.Context, gateway *retryingClient, ids []string) (titles []selectedTitle, err error) {
+func (w *directoryWalk) expandDirectories(ctx context.Context, ids []string) (titles []selectedTitle, err error) {
 	for _, id := range ids {
 		var found []selectedTitle
+		omissionCount := len(w.omissions)
 		name, nameErr := segment.DecodeTitleID(id)
-		if _, err := gateway.getTitle(ctx, id); nameErr == nil && hasProblemCode(err, problem.TitleNotFound) {
-			if found, err = listDirectory(ctx, gateway, name); err != nil {
+		if _, err := w.gateway.getTitle(ctx, id); nameErr == nil && hasProblemCode(err, problem.TitleNotFound) {
+			if found, err = w.listDirectory(ctx, name); err != nil {
 				return nil, err
 			}
 		} else if err != nil {
 			return nil, addTitleToError(id, err)
 		}
-		if len(found) == 0 {
+		if len(found) == 0 && len(w.omissions) == omissionCount {
 			found = []selectedTitle{{id: id}}
 		}
 		titles = append(titles, found...)
@@ -38,14 +49,17 @@ func expandDirectories(ctx context.Context, gateway *retryingClient, ids []strin
 }
 
 // listDirectory returns the titles at any depth in directory.
-func listDirectory(ctx context.Context, gateway *retryingClient, directory string) (titles []selectedTitle, err error) {
-	for options := (client.ListOptions{Limit: pageSize, Directory: directory}); ; {
-		page, err := gateway.listTitles(ctx, options)
-		if err != nil {
+func (w *directoryWalk) listDirectory(ctx context.Context, directory string) (titles []selectedTitle, err error) {
+	for options := (client.ListOptions{Limit: pageSize, Directory: directory, ListingID: w.listingID}); ; {
+		page, err := w.listPage(ctx, options)
+		if hasProblemCode(err, problem.SourceUnavailable) {
+			w.omissions = append(w.omissions, fmt.Errorf("the titles in directory %q were not warmed: %w", directory, err))
+			return titles, nil
+		} else if err != nil {
 			return nil, err
 		}
 		for _, subdirectory := range page.Directories {
-			nested, err := listDirectory(ctx, gateway, subdirectory)
+			nested, err := w.listDirectory(ctx, subdirectory)
 			if err != nil {
 				return nil, err
 			}
@@ -58,6 +72,16 @@ func listDirectory(ctx context.Context, gateway *retryingClient, directory strin
 			return titles, nil
 		}
 	}
+}
+
+// listPage retries an unavailable source only until the first omission, so that many do not take retryTimeout each.
+func (w *directoryWalk) listPage(ctx context.Context, options client.ListOptions) (*client.TitleList, error) {
+	if len(w.omissions) > 0 {
+		if page, err := w.gateway.ListTitles(ctx, options); err == nil || hasProblemCode(err, problem.SourceUnavailable) {
+			return page, err
+		}
+	}
+	return w.gateway.listTitles(ctx, options)
 }
 
 func hasProblemCode(err error, code problem.Code) bool {

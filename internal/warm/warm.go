@@ -64,6 +64,8 @@ type Plan struct {
 	gateway *retryingClient
 	request Request
 	titles  []plannedTitle
+	// omissionErr names the directories that could not be listed.
+	omissionErr error
 }
 
 // plannedTitle holds the demands that cover one version of a title.
@@ -76,10 +78,12 @@ type plannedTitle struct {
 // NewPlan looks up every title, so that a wrong argument fails before any segment is encoded.
 func NewPlan(ctx context.Context, gateway *client.Client, request Request) (*Plan, error) {
 	plan := &Plan{gateway: &retryingClient{Client: gateway, onRetry: request.OnRetry}, request: request}
-	titles, err := expandDirectories(ctx, plan.gateway, request.TitleIDs)
+	walk := directoryWalk{gateway: plan.gateway, listingID: rand.Text()}
+	titles, err := walk.expandDirectories(ctx, request.TitleIDs)
 	if err != nil {
 		return nil, err
 	}
+	plan.omissionErr = errors.Join(walk.omissions...)
 	return plan, plan.planTitles(ctx, titles)
 }
 
@@ -179,7 +183,8 @@ func selectName(names []string, index int) string {
 }
 
 // Run returns when every segment is ready, or on the first permanent failure. It calls
-// onProgress concurrently. A title that gets a new version meanwhile is planned again.
+// onProgress concurrently. A title that gets a new version meanwhile is planned again. If a directory
+// could not be listed, it fails after the other titles are ready.
 func (p *Plan) Run(ctx context.Context, onProgress func(Progress)) error {
 	var readyCount atomic.Int64
 	for len(p.titles) > 0 {
@@ -195,7 +200,7 @@ func (p *Plan) Run(ctx context.Context, onProgress func(Progress)) error {
 			return err
 		}
 	}
-	return nil
+	return p.omissionErr
 }
 
 // runSessions returns the titles that are incomplete because they have a new version.

@@ -18,7 +18,9 @@ import (
 type scriptedGateway struct {
 	answers []any
 	// titles, unless empty, replaces the title in the same way.
-	titles       []any
+	titles []any
+	// listings maps a directory to its page or problem. Without a listing_id, every directory is empty.
+	listings     map[string]any
 	segmentState string
 	deleteCount  int
 }
@@ -32,6 +34,10 @@ func (g *scriptedGateway) RoundTrip(request *http.Request) (*http.Response, erro
 		document, g.answers = g.answers[0], g.answers[min(1, len(g.answers)-1):]
 	case request.URL.Path == "/v1/explain":
 		document = client.Explanation{Segments: []client.SegmentExplanation{{Track: "360p", State: g.segmentState, Failure: "chunk 7"}}}
+	case request.URL.Path == "/v1/titles":
+		if document = (client.TitleList{}); request.URL.Query().Has("listing_id") {
+			document = g.listings[request.URL.Query().Get("directory")]
+		}
 	case len(g.titles) > 0:
 		document, g.titles = g.titles[0], g.titles[min(1, len(g.titles)-1):]
 	}
@@ -118,4 +124,20 @@ func TestReplacedTitleIsPlannedAgain(t *testing.T) {
 			require.Equal(t, []int{10, 10}, []int{readyCount, plan.SegmentCount})
 		})
 	}
+}
+
+func TestUnreadableDirectoriesFailTheRunAfterTheOtherTitles(t *testing.T) {
+	unavailable := client.Problem{Status: http.StatusBadGateway, Code: "source_unavailable"}
+	gateway := &scriptedGateway{
+		titles:  []any{client.Problem{Status: http.StatusNotFound, Code: "title_not_found"}, newVersion("a", 9)},
+		answers: []any{client.DemandResult{ReadyUntilSeconds: 9}},
+		listings: map[string]any{
+			"film":   client.TitleList{Directories: []string{"film/a", "film/b", "film/c"}},
+			"film/a": unavailable, "film/b": unavailable, "film/c": client.TitleList{Titles: []client.TitleSummary{{ID: "talk"}}},
+		},
+	}
+	reports, err := gateway.warmTitle(t)
+	require.Equal(t, []Progress{{StateWarming, 5}}, reports)
+	require.ErrorContains(t, err, `"film/a"`)
+	require.ErrorContains(t, err, `"film/b"`)
 }

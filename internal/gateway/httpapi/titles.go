@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	defaultPageSize = "100"
-	maxPageSize     = 1000
+	defaultPageSize   = "100"
+	maxPageSize       = 1000
+	maxListingIDBytes = 64
 	// storeEventDelay is twice the interval of a store node's reports to a watcher.
 	storeEventDelay = 200 * time.Millisecond
 )
@@ -31,7 +32,7 @@ func (s *server) listTitles(c *call) error {
 	}
 	query := titleindex.Query{
 		Directory: unescapeDirectory(c.query.Get("directory")), Text: c.query.Get("q"),
-		Cursor: c.query.Get("cursor"), Limit: min(limit, maxPageSize),
+		Cursor: c.query.Get("cursor"), Limit: min(limit, maxPageSize), ListingID: c.query.Get("listing_id"),
 	}
 	var page titleindex.Page
 	switch name := c.query.Get("name"); {
@@ -39,6 +40,8 @@ func (s *server) listTitles(c *call) error {
 		page.Titles, err = s.lookUpName(c, name)
 	case max(len(query.Text), len(query.Directory)) > segment.MaxTitleNameBytes:
 		err = problem.Errorf(codeInvalidRequest, "q or directory has more than %d bytes", segment.MaxTitleNameBytes)
+	case len(query.ListingID) > maxListingIDBytes:
+		err = problem.Errorf(codeInvalidRequest, "listing_id has more than %d bytes", maxListingIDBytes)
 	case query.Text != "" || c.query.Has("directory"):
 		page, err = s.TitleIndex.FindPage(c.getContext(), query)
 	default:

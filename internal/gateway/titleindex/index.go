@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -26,9 +27,12 @@ const (
 	refreshInterval = time.Minute
 	// Directories are disjoint, so their cached lists together are about as large as the catalog's at most.
 	maxCachedDirectories = 1000
+	maxListingIDs        = 1000
 	directoryIdleTimeout = 10 * time.Minute
 	// maxProbedDirectories is the number of directories that a test for emptiness lists.
 	maxProbedDirectories = 8
+	// After emptinessTimeout, the remaining directories of a page count as not empty, so that a hung one fails no page.
+	emptinessTimeout = 4 * time.Second
 )
 
 // Catalog is the part of source.Catalog that an Index reads.
@@ -43,6 +47,9 @@ type Query struct {
 	// Text holds the words and quoted phrases that a title's path must contain.
 	Text   string
 	Cursor string
+	// ListingID, unless empty, requests a complete page of Directory. It comes from a scan that
+	// started after the first query with that ID, and has the directories that seem empty too.
+	ListingID string
 	// Limit is the positive maximum number of titles and directories together.
 	Limit int
 }
@@ -59,14 +66,18 @@ type Index struct {
 	allTitles    *snapshot
 	startRefresh func()
 	getDirectory func(directory string) *snapshot
+	// listingStartTimes holds the time of the first query with each Query.ListingID.
+	listingStartTimes *otter.Cache[string, time.Time]
 }
 
 // New returns an index whose scans end with ctx. maxBytes bounds its list of all titles. A rescan holds up to three such lists.
 func New(ctx context.Context, catalog Catalog, maxBytes int64) *Index {
-	index := &Index{catalog: catalog}
+	index := &Index{catalog: catalog, listingStartTimes: otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxListingIDs})}
 	index.allTitles = &snapshot{
 		maxBytes: maxBytes, maxRescanWait: maxSearchRescanWait,
-		scanNames: func(addName func(string) error) error { return index.scanCatalog(ctx, addName) },
+		scanNames: func(previous nameList, addName func(string) error) (bool, error) {
+			return index.scanCatalog(ctx, previous, addName)
+		},
 	}
 	index.startRefresh = sync.OnceFunc(func() { go index.refreshPeriodically(ctx) })
 	directories := otter.Must(&otter.Options[string, *snapshot]{
@@ -76,7 +87,9 @@ func New(ctx context.Context, catalog Catalog, maxBytes int64) *Index {
 	index.getDirectory = func(directory string) *snapshot {
 		cached, _ := directories.SetIfAbsent(directory, &snapshot{
 			maxBytes: maxBytes, maxRescanWait: maxDirectoryRescanWait,
-			scanNames: func(addName func(string) error) error { return index.scanDirectory(ctx, directory, addName) },
+			scanNames: func(_ nameList, addName func(string) error) (bool, error) {
+				return false, index.scanDirectory(ctx, directory, addName)
+			},
 		})
 		return cached
 	}
@@ -91,11 +104,15 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 	}
 	i.startRefresh()
 	terms, directory := parseTerms(query.Text), strings.TrimPrefix(strings.Trim(query.Directory, "/")+"/", "/")
-	scope := i.allTitles
-	if len(terms) == 0 {
-		scope = i.getDirectory(directory)
+	var list nameList
+	switch {
+	case len(terms) > 0:
+		list, err = i.allTitles.loadList(ctx)
+	case query.ListingID == "":
+		list, err = i.getDirectory(directory).loadList(ctx)
+	default:
+		list, err = i.loadCompleteList(ctx, directory, query.ListingID)
 	}
-	list, err := scope.loadList(ctx)
 	var names []string
 	for name := range list.iterateMatches(append(terms, term{text: []byte(foldText(directory))}), string(after)) {
 		if !strings.HasPrefix(name, directory) {
@@ -106,14 +123,23 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 		}
 		names = append(names, strings.Clone(name))
 	}
-	page.Directories = i.selectNonEmptyDirectories(ctx, names)
+	page.Directories = i.selectDirectories(ctx, names, query.ListingID != "")
 	page.Titles = slices.DeleteFunc(names, isDirectory)
 	return page, err
 }
 
+func (i *Index) loadCompleteList(ctx context.Context, directory, listingID string) (nameList, error) {
+	startTime, _ := i.listingStartTimes.SetIfAbsent(strings.Clone(listingID), time.Now())
+	list, err := i.getDirectory(directory).loadListSince(ctx, startTime)
+	if inspector, isInspector := i.catalog.(source.DirectoryInspector); isInspector && err == nil {
+		err = inspector.CheckDirectory(ctx, directory)
+	}
+	return list, err
+}
+
 func (i *Index) refreshPeriodically(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, refreshInterval) {
-		i.allTitles.startScanIfOutdated()
+		i.allTitles.startScanIf((*scan).isOutdated)
 	}
 }
 
@@ -129,31 +155,64 @@ func (i *Index) scanDirectory(ctx context.Context, directory string, addName fun
 	return ctx.Err()
 }
 
-func (i *Index) scanCatalog(ctx context.Context, addName func(string) error) error {
+// scanCatalog takes the names below an unavailable subdirectory from previous, and then returns true.
+func (i *Index) scanCatalog(ctx context.Context, previous nameList, addName func(string) error) (isPartial bool, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(listConcurrency)
+	var mutex sync.Mutex
+	isUnavailable := map[string]bool{}
 	var visitName func(name string) error
 	visitName = func(name string) error {
 		if !isDirectory(name) {
 			return addName(name)
 		}
-		if scanSubtree := func() error { return i.scanDirectory(ctx, name, visitName) }; !group.TryGo(scanSubtree) {
+		scanSubtree := func() error {
+			err := i.scanDirectory(ctx, name, visitName)
+			if problem.GetCode(err) != problem.SourceUnavailable {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			isUnavailable[name] = true
+			return nil
+		}
+		if !group.TryGo(scanSubtree) {
 			return scanSubtree()
 		}
 		return nil
 	}
 	group.Go(func() error { return i.scanDirectory(ctx, "", visitName) })
-	return group.Wait()
+	if err := group.Wait(); err != nil || len(isUnavailable) == 0 {
+		return false, err
+	}
+	return true, copyNamesBelow(previous, isUnavailable, addName)
 }
 
-// selectNonEmptyDirectories returns the directories among names that may lead to a title, without their final "/".
-func (i *Index) selectNonEmptyDirectories(ctx context.Context, names []string) []string {
+func copyNamesBelow(list nameList, directories map[string]bool, addName func(string) error) error {
+	for name := range list.iterateNames {
+		for offset := range len(name) {
+			if name[offset] == '/' && directories[name[:offset+1]] {
+				if err := addName(name); err != nil {
+					return err
+				}
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// selectDirectories returns the directories among names, without their final "/". Unless
+// includesEmpty, it omits those that lead to no title.
+func (i *Index) selectDirectories(ctx context.Context, names []string, includesEmpty bool) []string {
+	ctx, cancel := context.WithTimeout(ctx, emptinessTimeout)
+	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(listConcurrency)
 	selected := make([]string, len(names))
 	for offset := 0; offset < len(names) && isDirectory(names[offset]); offset++ {
 		group.Go(func() error {
-			if remainingCount := maxProbedDirectories; i.mayContainTitle(ctx, names[offset], &remainingCount) {
+			if remainingCount := maxProbedDirectories; includesEmpty || i.mayContainTitle(ctx, names[offset], &remainingCount) {
 				selected[offset] = strings.TrimSuffix(names[offset], "/")
 			}
 			return nil

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 type memoryCatalog struct {
@@ -23,6 +24,8 @@ type memoryCatalog struct {
 	names   []string
 	latency time.Duration
 	err     error
+	// hungDirectory fails after a timeout.
+	hungDirectory string
 }
 
 func (c *memoryCatalog) setContent(err error, names ...string) {
@@ -39,8 +42,12 @@ func (c *memoryCatalog) setLatency(latency time.Duration) {
 
 func (c *memoryCatalog) ListDirectory(ctx context.Context, directory string) iter.Seq2[string, error] {
 	c.mutex.Lock()
-	latency := c.latency
+	latency, isHung := c.latency, directory != "" && directory == c.hungDirectory
 	c.mutex.Unlock()
+	if isHung {
+		_ = wait.Sleep(ctx, 6*time.Second)
+		return maps.All(map[string]error{"": problem.Errorf(problem.SourceUnavailable, "hung")})
+	}
 	select {
 	case <-time.After(latency):
 	case <-ctx.Done():
@@ -194,4 +201,53 @@ func TestHungScanDoesNotDelayTheNextOne(t *testing.T) {
 func TestIndexSizeIsBounded(t *testing.T) {
 	_, err := New(t.Context(), fake.Catalog{}, 1000).FindPage(t.Context(), Query{Text: "synthetic", Limit: 1})
 	require.ErrorContains(t, err, "exceeds the gateway's limit of 1000 B")
+}
+
+func TestSearchFollowsOtherDirectoriesWhileOneHangs(t *testing.T) {
+	for _, hangsAtStart := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			catalog := &memoryCatalog{names: []string{"a/hung/week/kept.mp4", "a/old.mp4"}, latency: time.Millisecond}
+			index, query, expected := New(t.Context(), catalog, 1<<20), Query{Text: "mp4"}, []string{"a/new.mp4"}
+			if !hangsAtStart {
+				expected = append([]string{findAll(t, index, query)[0]}, expected...)
+			}
+			catalog.mutex.Lock()
+			catalog.hungDirectory = "a/hung/"
+			catalog.mutex.Unlock()
+			findAll(t, index, query)
+			catalog.setContent(nil, "a/hung/week/kept.mp4", "a/new.mp4")
+			time.Sleep(10 * time.Second)
+			findAll(t, index, query)
+			time.Sleep(10 * time.Second)
+			require.Equal(t, expected, findAll(t, index, query))
+			time.Sleep(10 * time.Second) // The last scan ends.
+		})
+	}
+}
+
+func TestListingIDGivesAScanThatStartedLaterOrAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{names: []string{"old.mp4"}, latency: time.Minute}
+		index := New(t.Context(), catalog, 1<<20)
+		findAll(t, index, Query{})
+		catalog.setContent(nil, "new.mp4")
+		require.Equal(t, []string{"old.mp4"}, findAll(t, index, Query{}))
+
+		query := Query{ListingID: "first", Limit: 1}
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		_, err := index.FindPage(ctx, query)
+		require.Equal(t, problem.Busy, problem.GetCode(err))
+		time.Sleep(time.Minute)
+		startedAt := time.Now()
+		require.Equal(t, []string{"new.mp4"}, findAll(t, index, query))
+		require.Zero(t, time.Since(startedAt), "a retry uses the scan of the first attempt")
+
+		catalog.setContent(problem.Errorf(problem.SourceUnavailable, "offline"), "new.mp4")
+		query.ListingID = "second"
+		_, err = index.FindPage(t.Context(), query)
+		require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+		catalog.setContent(nil, "newer.mp4")
+		require.Equal(t, []string{"newer.mp4"}, findAll(t, index, query))
+	})
 }

@@ -150,9 +150,15 @@ func mergeRuns(runs []nameList) iter.Seq[string] {
 	}
 }
 
+// compressNames drops repeated keys.
 func compressNames(sortKeys iter.Seq[string]) (list nameList) {
 	var names []string
+	var previousKey string
 	for sortKey := range sortKeys {
+		if sortKey == previousKey {
+			continue
+		}
+		previousKey = sortKey
 		if names = append(names, extractName(sortKey)); len(names) == namesPerBlock {
 			list, names = append(list, newBlock(names)), names[:0]
 		}

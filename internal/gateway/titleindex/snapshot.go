@@ -13,10 +13,14 @@ import (
 // rescanFactor is the least time between two scans, in multiples of the duration of a scan.
 const rescanFactor = 10
 
+// maxPartialDuration keeps the timeouts of hung directories in a first scan from delaying the second one.
+const maxPartialDuration = 100 * time.Millisecond
+
 // snapshot holds the names of the latest scan of a directory, or of the whole catalog.
 type snapshot struct {
-	// scanNames calls addName for each name, and stops at its first error.
-	scanNames func(addName func(string) error) error
+	// scanNames calls addName for each name, and stops at its first error. previous is the latest list, or nil.
+	// isPartial means that the names of unavailable directories come from previous.
+	scanNames func(previous nameList, addName func(string) error) (isPartial bool, _ error)
 	maxBytes  int64
 	// maxRescanWait is the longest wait for a rescan while an outdated list exists.
 	maxRescanWait time.Duration
@@ -31,16 +35,16 @@ type scan struct {
 	done    chan struct{}
 	builder *listBuilder
 	// list is that of an earlier scan if err is set.
-	list    nameList
-	err     error
-	endedAt time.Time
+	list               nameList
+	err                error
+	startedAt, endedAt time.Time
 	// duration is at most twice that of the previous scan, so that a hang of the source does not delay the next one.
 	duration time.Duration
 }
 
 // loadList fails with problem.Busy if ctx ends before the first scan. That scan continues.
 func (s *snapshot) loadList(ctx context.Context) (nameList, error) {
-	finished, running := s.startScanIfOutdated()
+	finished, running := s.startScanIf((*scan).isOutdated)
 	hasList := finished != nil && (finished.err == nil || finished.list != nil)
 	if running != nil && (!hasList || finished.duration < s.maxRescanWait) {
 		var timeout <-chan time.Time
@@ -52,13 +56,36 @@ func (s *snapshot) loadList(ctx context.Context) (nameList, error) {
 			finished = running
 		case <-timeout:
 		case <-ctx.Done():
-			return nil, problem.Errorf(problem.Busy, "the source is being indexed: %d names so far", s.countScannedNames())
+			return nil, s.newBusyError()
 		}
 	}
 	if finished.list != nil {
 		return finished.list, nil
 	}
 	return nil, finished.err
+}
+
+// loadListSince returns the result of a scan that started after startTime, and never an earlier list. It fails as loadList does.
+func (s *snapshot) loadListSince(ctx context.Context, startTime time.Time) (nameList, error) {
+	isOutdated := func(finished *scan) bool { return finished.err != nil || finished.startedAt.Before(startTime) }
+	for {
+		finished, running := s.startScanIf(isOutdated)
+		if finished != nil && !isOutdated(finished) {
+			return finished.list, nil
+		}
+		select {
+		case <-running.done:
+		case <-ctx.Done():
+			return nil, s.newBusyError()
+		}
+		if running.err != nil && !running.startedAt.Before(startTime) {
+			return nil, running.err
+		}
+	}
+}
+
+func (s *snapshot) newBusyError() error {
+	return problem.Errorf(problem.Busy, "the source is being indexed: %d names so far", s.countScannedNames())
 }
 
 func (s *snapshot) countScannedNames() int {
@@ -70,11 +97,11 @@ func (s *snapshot) countScannedNames() int {
 	return s.running.builder.countNames()
 }
 
-func (s *snapshot) startScanIfOutdated() (finished, running *scan) {
+func (s *snapshot) startScanIf(isOutdated func(finished *scan) bool) (finished, running *scan) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.running == nil && (s.finished == nil || s.finished.isOutdated()) {
-		s.running = &scan{done: make(chan struct{}), builder: &listBuilder{runLength: namesPerRun}}
+	if s.running == nil && (s.finished == nil || isOutdated(s.finished)) {
+		s.running = &scan{done: make(chan struct{}), builder: &listBuilder{runLength: namesPerRun}, startedAt: time.Now()}
 		go s.runScan(s.running, s.finished)
 	}
 	return s.finished, s.running
@@ -85,8 +112,12 @@ func (s *scan) isOutdated() bool {
 }
 
 func (s *snapshot) runScan(current, previous *scan) {
-	startedAt := time.Now()
-	current.err = s.scanNames(func(name string) error {
+	var previousList nameList
+	if previous != nil {
+		previousList = previous.list
+	}
+	var isPartial bool
+	isPartial, current.err = s.scanNames(previousList, func(name string) error {
 		if current.builder.addName(name) > s.maxBytes {
 			return problem.Errorf(problem.Internal, "an index of over %d names exceeds the gateway's limit of %s",
 				current.builder.countNames(), humanize.IBytes(uint64(s.maxBytes)))
@@ -95,14 +126,16 @@ func (s *snapshot) runScan(current, previous *scan) {
 	})
 	if current.err == nil {
 		current.list = current.builder.buildList()
-	} else if previous != nil && problem.GetCode(current.err) == problem.SourceUnavailable {
-		current.list = previous.list // Stored titles play while the source is unreachable.
+	} else if problem.GetCode(current.err) == problem.SourceUnavailable {
+		current.list = previousList // Stored titles play while the source is unreachable.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current.builder, current.endedAt, current.duration = nil, time.Now(), time.Since(startedAt)
-	if previous != nil && previous.list != nil {
+	current.builder, current.endedAt, current.duration = nil, time.Now(), time.Since(current.startedAt)
+	if previousList != nil {
 		current.duration = min(current.duration, 2*previous.duration)
+	} else if isPartial {
+		current.duration = min(current.duration, maxPartialDuration)
 	}
 	s.finished, s.running = current, nil
 	close(current.done)

@@ -52,6 +52,7 @@ type Resolver struct {
 	// describer and inspector are config.Catalog, or nil if it is not one.
 	describer source.Describer
 	inspector source.Inspector
+	mounts    *mountMemory
 	statuses  *poller[sourceStatus]
 	sidecars  *poller[sidecarStatus]
 	manifests *otter.Cache[manifestKey, Manifest]
@@ -80,8 +81,9 @@ func NewResolver(config Config) *Resolver {
 	}
 	r.describer, _ = config.Catalog.(source.Describer)
 	r.inspector, _ = config.Catalog.(source.Inspector)
+	r.mounts = newMountMemory(config.Catalog)
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
-	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadStatus), newPoller(r.lifetime, r.loadSidecars)
+	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadMountedStatus), newPoller(r.lifetime, r.loadSidecars)
 	r.statuses.onLoad = r.startAudit
 	return r
 }

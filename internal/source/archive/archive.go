@@ -73,8 +73,10 @@ type Catalog struct {
 	gcm         *sealed.GCMReader
 	// manifests is nil without Config.ManifestLocation.
 	manifests objectstore.Store
-	files     *otter.Cache[objectstore.Object, *file]
-	fileLoads singleflight.Group
+	// sourceDirectory and manifestDirectory are nil unless those stores are directories.
+	sourceDirectory, manifestDirectory objectstore.DirectoryInspector
+	files                              *otter.Cache[objectstore.Object, *file]
+	fileLoads                          singleflight.Group
 
 	usedIdentityIDs sync.Map
 	identityUses    chan IdentityUse
@@ -97,6 +99,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--identity: %w", err)
 	}
+	sourceDirectory, _ := store.(objectstore.DirectoryInspector)
 	var manifests objectstore.Store
 	if config.ManifestLocation != "" {
 		if manifests, err = objectstore.Open(objectstore.Config{Location: config.ManifestLocation}); err != nil {
@@ -120,6 +123,8 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),
 	}
+	catalog.sourceDirectory = sourceDirectory
+	catalog.manifestDirectory, _ = manifests.(objectstore.DirectoryInspector)
 	metrics := promauto.With(config.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source bytes cached in memory."},
 		func() float64 { return float64(catalog.CountCacheBytes()) })

@@ -88,6 +88,12 @@ func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, 
 		return "", err
 	}
 	sidecars, err := c.findSidecars(ctx, name)
+	if err == nil && len(sidecars) == 0 && c.sourceDirectory != nil {
+		// The directory can be a mount point without its disk.
+		if _, err = c.store.Stat(ctx, name); problem.GetCode(err) == problem.TitleNotFound {
+			err = problem.Errorf(problem.SourceUnavailable, "%q is missing, so its subtitle files are unknown", name)
+		}
+	}
 	if err != nil || len(sidecars) == 0 {
 		return "", err
 	}

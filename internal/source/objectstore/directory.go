@@ -30,6 +30,9 @@ var errNotRegular = errors.New("it is not a regular file")
 // directoryStore is a Store on a file system. It holds no descriptor between calls.
 type directoryStore struct {
 	Config
+	absoluteLocation string
+	// guard is nil with Config.HasNoTimeouts.
+	guard    *callGuard
 	listings *otter.Cache[listingKey, listing]
 	// mountedRoot is the directory that Location named when it was last seen with an entry.
 	mountedRoot atomic.Pointer[fs.FileInfo]

@@ -23,7 +23,7 @@ type listingKey struct {
 
 // listing is the result of sourceRoot.readSortedNames.
 type listing struct {
-	names      []string
+	names      []dirent
 	isComplete bool
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/mounts"
 )
 
 // hungStore blocks each call for a name with hungPrefix until resumed is closed.
@@ -21,12 +24,44 @@ type hungStore struct {
 	hungPrefix   atomic.Value
 	resumed      chan struct{}
 	blockedCount atomic.Int32
+	// mountIDs maps a mount point to its ID, and linkTargets a name to the name that it links to.
+	mountIDs, linkTargets sync.Map
+	// answersProbes simulates a file system whose statfs needs no server.
+	answersProbes atomic.Bool
+}
+
+func (s *hungStore) followLink(name string) string {
+	if target, isLink := s.linkTargets.Load(name); isLink {
+		return target.(string)
+	}
+	return name
 }
 
 func (s *hungStore) accessName(name string) {
-	if strings.HasPrefix(name, s.hungPrefix.Load().(string)) {
+	if strings.HasPrefix(s.followLink(name), s.hungPrefix.Load().(string)) {
 		s.blockedCount.Add(1)
 		<-s.resumed
+	}
+}
+
+// resolvePath never blocks, as if the kernel had cached all directory entries.
+func (s *hungStore) resolvePath(name string, visit func(mounts.Position) error) (mounts.Resolution, error) {
+	position := mounts.Position{MountPoint: "/", Path: "/"}
+	for element := range strings.SplitSeq(s.followLink(name), "/") {
+		position.Path = path.Join(position.Path, element)
+		if id, isMountPoint := s.mountIDs.Load(position.Path[1:]); isMountPoint {
+			position.MountID, position.MountPoint = id.(int), position.Path
+		}
+		if err := visit(position); err != nil {
+			return mounts.Resolution{}, err
+		}
+	}
+	return mounts.Resolution{Position: position}, nil
+}
+
+func (s *hungStore) probeDirectory(absolutePath string) {
+	if !s.answersProbes.Load() {
+		s.accessName(absolutePath[1:])
 	}
 }
 
@@ -44,8 +79,8 @@ func runHungStoreTest(t *testing.T, hungPrefix string, runTest func(*testing.T, 
 	synctest.Test(t, func(t *testing.T) {
 		hung := &hungStore{resumed: make(chan struct{})}
 		hung.hungPrefix.Store(hungPrefix)
-		guard := newCallGuard(hung.accessName)
-		guard.readMounts = func() string { return hung.hungPrefix.Load().(string) }
+		guard := newCallGuard()
+		guard.resolvePath, guard.probeDirectory = hung.resolvePath, hung.probeDirectory
 		runTest(t, hung, guardedStore{hung, guard})
 		close(hung.resumed)
 		time.Sleep(time.Second)
@@ -65,6 +100,7 @@ func requireRead(t *testing.T, store Store, name string, expected problem.Code, 
 
 func TestHungMountFailsOnlyItsOwnFilesUntilItIsUnmounted(t *testing.T) {
 	runHungStoreTest(t, "disks/hung", func(t *testing.T, hung *hungStore, store Store) {
+		hung.mountIDs.Store("disks/hung", 1)
 		requireRead(t, store, "disks/hung/first", problem.SourceUnavailable, 5*time.Second)
 		for index := range 2 * maxGuardedCalls {
 			requireRead(t, store, fmt.Sprint("disks/hung/", index, "/film"), problem.SourceUnavailable, 0)
@@ -72,6 +108,7 @@ func TestHungMountFailsOnlyItsOwnFilesUntilItIsUnmounted(t *testing.T) {
 		require.EqualValues(t, 2, hung.blockedCount.Load(), "the first read and one probe")
 		requireRead(t, store, "disks/healthy/film", "", 0)
 		hung.hungPrefix.Store("nothing")
+		hung.mountIDs.Delete("disks/hung")
 		time.Sleep(time.Second)
 		requireRead(t, store, "disks/hung/first", "", 0)
 	})
@@ -116,9 +153,56 @@ func TestDirectoriesOfNodesFollowTheirContext(t *testing.T) {
 	for _, isStrict := range []bool{false, true} {
 		store, err := Open(Config{Location: t.TempDir(), IsStrict: isStrict})
 		require.NoError(t, err)
-		require.IsType(t, guardedStore{}, store)
-		store.(guardedStore).guard.threads = nil // No call can start.
+		require.IsType(t, inspectedStore{}, store)
 		_, err = store.Stat(ctx, "film.mp4")
 		require.ErrorIs(t, err, context.Canceled)
 	}
+}
+
+// sendBurst starts more reads at once than there are permits, and waits until all have failed.
+func sendBurst(t *testing.T, store Store, formatName func(index int) string, whileBlocked func()) {
+	ctx, cancel := context.WithTimeout(t.Context(), (probeTimeoutTicks+2)*guardTick)
+	defer cancel()
+	var reads sync.WaitGroup
+	for index := range maxGuardedCalls + 100 {
+		reads.Go(func() { _ = store.ReadRange(ctx, Object{Name: formatName(index)}, make([]byte, 5), 0) })
+	}
+	synctest.Wait()
+	whileBlocked()
+	reads.Wait()
+	whileBlocked()
+}
+
+func TestBurstOnAHungMountLeavesThreadsForOtherFiles(t *testing.T) {
+	for name, formatName := range map[string]func(*hungStore, int) string{
+		"one file":         func(*hungStore, int) string { return "disks/hung/film" },
+		"many files":       func(_ *hungStore, index int) string { return fmt.Sprint("disks/hung/", index) },
+		"many directories": func(_ *hungStore, index int) string { return fmt.Sprint("disks/hung/", index, "/film") },
+		"many mounts": func(hung *hungStore, index int) string {
+			hung.mountIDs.Store(fmt.Sprint("disks/hung", index%40), 2+index%40)
+			return fmt.Sprint("disks/hung", index%40, "/", index, "/film")
+		},
+		"links": func(hung *hungStore, index int) string {
+			hung.linkTargets.Store(fmt.Sprint("disks/link", index), fmt.Sprint("disks/hung/", index))
+			return fmt.Sprint("disks/link", index)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHungStoreTest(t, "disks/hung", func(t *testing.T, hung *hungStore, store Store) {
+				hung.mountIDs.Store("disks/hung", 1)
+				hung.answersProbes.Store(true)
+				sendBurst(t, store, func(index int) string { return formatName(hung, index) },
+					func() { requireRead(t, store, "disks/film", "", 0) })
+				require.Less(t, int(hung.blockedCount.Load()), maxGuardedCalls)
+			})
+		})
+	}
+}
+
+func TestHungDirectoryLeavesThreadsForTheRestOfItsMount(t *testing.T) {
+	runHungStoreTest(t, "hung/", func(t *testing.T, _ *hungStore, store Store) {
+		sendBurst(t, store, func(index int) string { return fmt.Sprint("hung/", index) },
+			func() { requireRead(t, store, "healthy/film", "", 0) })
+		requireRead(t, store, "hung/unknown", problem.SourceUnavailable, 0)
+	})
 }

@@ -5,29 +5,34 @@ import (
 	"io"
 	"iter"
 	"math"
-	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/mounts"
 )
 
 // guardedEntryCount is the number of entries of a listing that one guarded call reads.
 const guardedEntryCount = 32
 
 // guardedStore is a directory whose calls end even if its file system, or one below it, hangs.
-// Only commands use Replace, so it blocks.
+// Only commands use Replace, so it blocks. FindSuffixes guards its own calls.
 type guardedStore struct {
 	Store
 	guard *callGuard
 }
 
 func newGuardedStore(store *directoryStore) guardedStore {
-	return guardedStore{store, newCallGuard(func(name string) {
-		_ = unix.Statfs(filepath.Join(store.Location, name), new(unix.Statfs_t))
-	})}
+	mounts.LoadTable() // mounts.WasUnmounted needs the table from before an unmount.
+	guard := newCallGuard()
+	guard.resolvePath = func(name string, visit func(mounts.Position) error) (mounts.Resolution, error) {
+		return mounts.LoadTable().ResolvePath(store.absoluteLocation, name, visit)
+	}
+	guard.probeDirectory = func(absolutePath string) { _ = unix.Statfs(absolutePath, new(unix.Statfs_t)) }
+	store.guard = guard
+	return guardedStore{store, guard}
 }
 
 func computeReadTimeoutTicks(byteCount int64) int {
@@ -93,12 +98,6 @@ func (r cancellableReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	return r.content.Read(buffer)
-}
-
-func (s guardedStore) FindSuffixes(ctx context.Context, stem string, candidates []string) ([]string, error) {
-	return runGuarded(ctx, s.guard, stem, readTimeoutTicks, func() ([]string, error) {
-		return s.Store.FindSuffixes(ctx, stem, candidates)
-	})
 }
 
 func (s guardedStore) ListDirectory(ctx context.Context, directory string, after Entry) iter.Seq2[Entry, error] {

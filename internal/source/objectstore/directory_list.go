@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -30,9 +31,15 @@ const (
 const sortedPosition, offsetsPositionFormat = "name", "%d,%d"
 
 // dirent is a name in a directory. position is an Entry.Position.
-type dirent struct{ name, position string }
+type dirent struct {
+	name, position string
+	// isDirectory is false if the file system reports no types.
+	isDirectory bool
+}
 
-func (s *directoryStore) ListDirectory(_ context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
+func compareNames(a, b dirent) int { return strings.Compare(a.name, b.name) }
+
+func (s *directoryStore) ListDirectory(ctx context.Context, directory string, after Entry) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		root, err := s.openRoot()
 		if err != nil {
@@ -40,16 +47,12 @@ func (s *directoryStore) ListDirectory(_ context.Context, directory string, afte
 			return
 		}
 		defer root.Close()
-		describeEntry := sourceRoot.describeEntry
-		if s.IsStrict {
-			describeEntry = s.describeEntryStrictly
-		}
 		for listed, err := range root.readNamesAfter(directory, after) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			entry, isListed := describeEntry(root, directory, listed.name)
+			entry, isListed := s.describeEntry(ctx, root, directory, listed)
 			if entry.Position = listed.position; isListed && !yield(entry, nil) {
 				return
 			}
@@ -57,21 +60,60 @@ func (s *directoryStore) ListDirectory(_ context.Context, directory string, afte
 	}
 }
 
-func (r sourceRoot) describeEntry(directory, name string) (entry Entry, isListed bool) {
+// describeEntry does not block on a hung mount that the entry leads to. It lists an entry whose status cannot be read as a file.
+func (s *directoryStore) describeEntry(
+	ctx context.Context, root sourceRoot, directory string, listed dirent,
+) (entry Entry, isListed bool) {
+	if s.IsStrict {
+		return s.describeEntryStrictly(root, directory, listed.name)
+	} else if listed.isDirectory {
+		return Entry{Name: listed.name + "/"}, true
+	}
 	// Lstat keeps the walk out of symbolic links to directories, which can form cycles.
-	info, err := r.Lstat(path.Join(directory, name))
+	name := path.Join(directory, listed.name)
+	info, err := root.Lstat(name)
 	if err == nil && info.IsDir() {
-		return Entry{Name: name + "/"}, true
-	} else if err == nil && !info.Mode().IsRegular() {
-		info, err = r.Stat(path.Join(directory, name))
+		return Entry{Name: listed.name + "/"}, true
+	} else if err == nil && info.Mode()&os.ModeSymlink != 0 {
+		info, err = runGuarded(context.WithoutCancel(ctx), s.guard, name, linkTimeoutTicks, func() (os.FileInfo, error) {
+			return root.Stat(name)
+		})
 	}
-	if err != nil || !info.Mode().IsRegular() {
-		return Entry{}, false
+	if err != nil {
+		isUnreadable := errors.Is(err, errHung) || problem.GetCode(convertFileError(Object{}, err)) == problem.SourceUnavailable
+		return Entry{Name: listed.name}, isUnreadable
 	}
-	return Entry{Name: name, Size: info.Size()}, true
+	return Entry{Name: listed.name, Size: info.Size()}, info.Mode().IsRegular()
 }
 
-func (s *directoryStore) FindSuffixes(_ context.Context, stem string, candidates []string) ([]string, error) {
+// FindSuffixes guards each file apart from the directory, because a link can lead to another mount.
+func (s *directoryStore) FindSuffixes(ctx context.Context, stem string, candidates []string) (suffixes []string, _ error) {
+	listed, err := runGuarded(ctx, s.guard, stem, readTimeoutTicks, func() ([]string, error) {
+		return s.listSuffixes(stem, candidates)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, suffix := range listed {
+		isPresent, err := runGuarded(ctx, s.guard, stem+suffix, readTimeoutTicks, func() (bool, error) {
+			root, err := s.openRoot()
+			if err != nil {
+				return false, err
+			}
+			defer root.Close()
+			return root.checkRegularFile(stem+suffix) == nil, nil
+		})
+		if err != nil {
+			return nil, err
+		} else if isPresent {
+			suffixes = append(suffixes, suffix)
+		}
+	}
+	return suffixes, nil
+}
+
+// listSuffixes returns the suffixes of stem among the names of its directory, or among candidates if that is too large.
+func (s *directoryStore) listSuffixes(stem string, candidates []string) ([]string, error) {
 	root, err := s.openRoot()
 	if err != nil {
 		return nil, err
@@ -84,12 +126,15 @@ func (s *directoryStore) FindSuffixes(_ context.Context, stem string, candidates
 	listing, err := s.loadListing(root, directory)
 	if listing.isComplete {
 		candidates = nil
-		index, _ := slices.BinarySearch(listing.names, baseName+".")
-		for ; index < len(listing.names) && strings.HasPrefix(listing.names[index], baseName+"."); index++ {
-			candidates = append(candidates, listing.names[index][len(baseName):])
+		index, _ := slices.BinarySearchFunc(listing.names, dirent{name: baseName + "."}, compareNames)
+		for ; index < len(listing.names) && strings.HasPrefix(listing.names[index].name, baseName+"."); index++ {
+			candidates = append(candidates, listing.names[index].name[len(baseName):])
 		}
 	}
-	isAbsent := func(suffix string) bool { return root.checkRegularFile(stem+suffix) != nil }
+	isAbsent := func(suffix string) bool {
+		_, err := root.Lstat(stem + suffix)
+		return err != nil
+	}
 	return slices.DeleteFunc(slices.Clone(candidates), isAbsent), err
 }
 
@@ -100,7 +145,7 @@ func (r sourceRoot) readNamesAfter(directory string, after Entry) iter.Seq2[dire
 		return r.resumeDirents(directory, afterName, batchOffset, nextOffset)
 	}
 	return func(yield func(dirent, error) bool) {
-		var names []string
+		var names []dirent
 		var isComplete bool
 		var err error
 		if afterName == "" {
@@ -110,8 +155,8 @@ func (r sourceRoot) readNamesAfter(directory string, after Entry) iter.Seq2[dire
 			}
 		}
 		for ; err == nil; names, isComplete, err = r.readNextNames(directory, afterName) {
-			for _, afterName = range names {
-				if !yield(dirent{afterName, sortedPosition}, nil) {
+			for _, listed := range names {
+				if afterName, listed.position = listed.name, sortedPosition; !yield(listed, nil) {
 					return
 				}
 			}
@@ -144,32 +189,33 @@ func (r sourceRoot) resumeDirents(directory, afterName string, batchOffset, next
 }
 
 // readNextNames returns the first names after afterName, sorted. isComplete means that no more follow.
-func (r sourceRoot) readNextNames(directory, afterName string) (names []string, isComplete bool, _ error) {
+func (r sourceRoot) readNextNames(directory, afterName string) (names []dirent, isComplete bool, _ error) {
 	var firstOmitted string
 	for listed, err := range r.readDirents(directory, 0) {
 		if err != nil {
 			return nil, false, err
 		}
 		if listed.name > afterName && (firstOmitted == "" || listed.name < firstOmitted) {
-			names = append(names, listed.name)
+			names = append(names, listed)
 		}
 		if len(names) == 2*maxSortedEntries {
-			slices.Sort(names)
-			names, firstOmitted = names[:maxSortedEntries], names[maxSortedEntries]
+			slices.SortFunc(names, compareNames)
+			names, firstOmitted = names[:maxSortedEntries], names[maxSortedEntries].name
 		}
 	}
-	slices.Sort(names)
+	slices.SortFunc(names, compareNames)
 	return names, firstOmitted == "", nil
 }
 
 // readSortedNames returns all names in directory, unless it has more than maxSortedEntries.
-func (r sourceRoot) readSortedNames(directory string) (names []string, isComplete bool, err error) {
+func (r sourceRoot) readSortedNames(directory string) (names []dirent, isComplete bool, err error) {
 	for listed, err := range r.readDirents(directory, 0) {
-		if names = append(names, listed.name); err != nil || len(names) > maxSortedEntries {
+		listed.position = sortedPosition
+		if names = append(names, listed); err != nil || len(names) > maxSortedEntries {
 			return nil, false, err
 		}
 	}
-	slices.Sort(names)
+	slices.SortFunc(names, compareNames)
 	return names, true, nil
 }
 
@@ -193,7 +239,8 @@ func (r sourceRoot) readDirents(directory string, position int64) iter.Seq2[dire
 				nextOffset := int64(binary.NativeEndian.Uint64(records[unsafe.Offsetof(syscall.Dirent{}.Off):]))
 				length := binary.NativeEndian.Uint16(records[unsafe.Offsetof(syscall.Dirent{}.Reclen):])
 				_, _, names := syscall.ParseDirent(records[:length], 1, nil)
-				if len(names) > 0 && !yield(dirent{names[0], fmt.Sprintf(offsetsPositionFormat, offset, nextOffset)}, nil) {
+				isDirectory := records[unsafe.Offsetof(syscall.Dirent{}.Type)] == syscall.DT_DIR
+				if len(names) > 0 && !yield(dirent{names[0], fmt.Sprintf(offsetsPositionFormat, offset, nextOffset), isDirectory}, nil) {
 					return nil
 				}
 				records = records[length:]

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/mounts"
 )
 
 const (
@@ -35,10 +37,19 @@ func (s *directoryStore) recordMountedRoot(root sourceRoot) {
 	}
 }
 
+func (s *directoryStore) resolveName(name string) mounts.Resolution {
+	resolution, _ := mounts.LoadTable().ResolvePath(s.absoluteLocation, name, func(mounts.Position) error { return nil })
+	return resolution
+}
+
 // checkMounted fails with problem.SourceUnavailable if the nearest directory above
 // the missing file name looks like a mount point without its file system.
 func (s *directoryStore) checkMounted(root sourceRoot, name string) error {
-	directory, parent := root.openNearestDirectory(name)
+	resolution, target := s.resolveName(name), name
+	if relative, err := filepath.Rel(resolution.Root, resolution.Path); err == nil && filepath.IsLocal(relative) {
+		target = relative // A link can lead to the mount point.
+	}
+	directory, parent := root.openNearestDirectory(target)
 	if directory == nil {
 		return nil
 	}
@@ -49,7 +60,7 @@ func (s *directoryStore) checkMounted(root sourceRoot, name string) error {
 		return nil
 	case parent == "." && !s.isMountedRoot(directory):
 		return problem.Errorf(problem.SourceUnavailable, "the source directory is empty, so it counts as not mounted")
-	case isUnmodifiedSinceCreation(directory) && !s.wasFoundOnMountOf(directory, name):
+	case isUnmodifiedSinceCreation(directory) && !s.wasFoundOnMountOf(directory, target):
 		return problem.Errorf(problem.SourceUnavailable, "directory %q has never held a file, so it counts as not mounted", parent)
 	}
 	return nil

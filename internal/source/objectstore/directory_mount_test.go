@@ -1,12 +1,16 @@
 package objectstore
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -24,10 +28,48 @@ func TestRecreatedDirectoryDiffersFromUnmountedOne(t *testing.T) {
 	_, err = store.Stat(t.Context(), name)
 	require.Equal(t, problem.TitleNotFound, problem.GetCode(err), err)
 
-	mounts := store.(guardedStore).Store.(*directoryStore).mountByDirectory
+	mounts := store.(inspectedStore).directory.mountByDirectory
 	otherMount, _ := mounts.GetIfPresent("course/week")
 	otherMount.number++
 	mounts.Set("course/week", otherMount)
 	_, err = store.Stat(t.Context(), name)
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), err)
+}
+
+func TestLinkIntoABareMountPointIsNoDeletion(t *testing.T) {
+	location := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(location, "disk"), 0o700))
+	require.NoError(t, os.Symlink("disk/films", filepath.Join(location, "films")))
+	store, err := Open(Config{Location: location})
+	require.NoError(t, err)
+	_, err = store.Stat(t.Context(), "films/film.mp4")
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), err)
+}
+
+func TestCheckDirectoryFailsOnlyWithoutPermission(t *testing.T) {
+	location := t.TempDir()
+	modeByName := map[string]os.FileMode{"unlistable": 0o100, "unsearchable": 0o400, "empty": 0o700, lostAndFoundName: 0}
+	for name, mode := range modeByName {
+		require.NoError(t, os.Mkdir(filepath.Join(location, name), mode))
+		defer os.Chmod(filepath.Join(location, name), 0o700) //nolint:errcheck // The removal of the directory reports a failure.
+	}
+	store, err := Open(Config{Location: location})
+	require.NoError(t, err)
+	errorsByName, done := map[string]error{}, make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread loses the capabilities of root, and ends with the goroutine.
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
+		for _, name := range append(slices.Collect(maps.Keys(modeByName)), "missing") {
+			errorsByName[name] = store.(inspectedStore).directory.checkDirectory(name)
+		}
+		done <- err
+	}()
+	require.NoError(t, <-done)
+	for name, err := range errorsByName {
+		if strings.HasPrefix(name, "un") {
+			require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), name)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
 }

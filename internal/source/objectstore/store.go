@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/mounts"
 )
 
 // Store is a tree of objects with slash-separated names. It is safe for
@@ -143,11 +144,14 @@ func Open(config Config) (Store, error) {
 	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
 		return openS3(bucketPath)
 	}
-	store := &directoryStore{Config: config, listings: newListingCache(), mountByDirectory: newMountCache()}
+	store := &directoryStore{
+		Config: config, absoluteLocation: mounts.MakeAbsolute(config.Location),
+		listings: newListingCache(), mountByDirectory: newMountCache(),
+	}
 	if config.HasNoTimeouts {
 		return store, nil
 	}
-	return newGuardedStore(store), nil
+	return inspectedStore{newGuardedStore(store), store}, nil
 }
 
 // CheckLocation fails unless location is an s3:// URL or an existing directory.

@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/localcluster"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// statusRefreshTime is the time after which a request makes a gateway ask the source again.
+const statusRefreshTime = 10500 * time.Millisecond
+
+// mountNamespace runs shell commands and a cluster in a private user and mount namespace.
+type mountNamespace struct {
+	*testing.T
+	directory, enterCommand string
+	cluster                 *localcluster.Cluster
+}
+
+func newMountNamespace(t *testing.T) *mountNamespace {
+	holder := exec.CommandContext(t.Context(), "unshare", "-rm", "sh", "-c", "echo; exec sleep 3600")
+	output, err := holder.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, holder.Start())
+	t.Cleanup(func() { _ = holder.Wait() })
+	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
+		skipOutsideCI(t, "the test needs user and mount namespaces: %v", err)
+	}
+	n := &mountNamespace{T: t, directory: t.TempDir()}
+	n.enterCommand = fmt.Sprintf("nsenter -t %d -U -m --preserve-credentials", holder.Process.Pid)
+	wrapper := fmt.Sprintf("#!/bin/sh\nexec %s %q \"$@\"\n", n.enterCommand, playheadPath)
+	// A child process writes the file, so that no concurrent fork inherits a descriptor that would cause ETXTBSY.
+	runProgram(t, "sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, filepath.Join(n.directory, "playhead"), wrapper)
+	runProgram(t, "ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", "color=s=160x96:r=25:d=4",
+		filepath.Join(n.directory, "film.mp4"))
+	return n
+}
+
+func (n *mountNamespace) runScript(script string) {
+	n.Helper()
+	runProgram(n.T, "sh", "-c", n.enterCommand+` sh -ec 'cd "$0"; eval "$1"' "$0" "$1"`, n.directory, script)
+}
+
+func (n *mountNamespace) restartCluster() {
+	if n.cluster != nil {
+		require.NoError(n, n.cluster.Stop())
+	}
+	ctx, cancel := context.WithTimeout(n.Context(), startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, filepath.Join(n.directory, "playhead"), filepath.Join(n.directory, "data"),
+		filepath.Join(n.directory, "archive"), "--workers", "1", "--worker-slots", "1")
+	require.NoError(n, err)
+	n.cluster = cluster
+	n.Cleanup(func() { _ = cluster.Stop() })
+}
+
+// requireStatuses requests each path until the gateway is not busy.
+func (n *mountNamespace) requireStatuses(paths []string, expected int, state string) {
+	n.Helper()
+	for _, path := range paths {
+		var result httpResult
+		require.Eventually(n, func() bool {
+			result = sendRequest(n, http.MethodGet, n.cluster.Gateways[0]+path, nil)
+			return result.Status != http.StatusServiceUnavailable
+		}, startTimeout, serverPollInterval)
+		require.Equal(n, expected, result.Status, "%s: %s: %.200s", state, path, result.Body)
+	}
+}
+
+func TestUnmountedDiskIsNoDeletion(t *testing.T) {
+	t.Parallel()
+	const mountDisks = `for name in readme used nested removed .linked swapped; do
+		mkdir -p archive/$name; mount --bind disks/$name archive/$name; done`
+	n := newMountNamespace(t)
+	n.runScript(`mkdir archive root disks other; touch archive/README; mount --bind root archive
+		for name in readme used nested removed .linked swapped; do
+			mkdir -p archive/$name disks/$name/week; cp film.mp4 disks/$name/week; done
+		touch archive/readme/README archive/used/file other/file; rm archive/used/file; mkdir -p archive/nested/week/old
+		ln -s .linked/week/film.mp4 archive/link.mp4; cp film.mp4 archive; ` + mountDisks)
+	n.restartCluster()
+	var paths []string
+	for _, name := range []string{
+		"film.mp4", "link.mp4", "readme/week/film.mp4", "used/week/film.mp4", "nested/week/film.mp4", "removed/week/film.mp4",
+		"swapped/week/film.mp4",
+	} {
+		title, err := (&client.Client{BaseURL: n.cluster.Gateways[0]}).GetTitle(t.Context(), segment.EncodeTitleID(name))
+		require.NoError(t, err)
+		paths = append(paths, title.Renditions[0].FormatSegmentURL(0), "/v1/titles/"+title.ID)
+	}
+	n.requireStatuses(paths, http.StatusOK, "mounted")
+
+	n.runScript(`for name in readme used nested removed .linked swapped; do umount archive/$name; done
+		rmdir archive/removed; mount --bind other archive/swapped`)
+	for _, delay := range []time.Duration{statusRefreshTime, time.Second} {
+		time.Sleep(delay)
+		n.requireStatuses(paths, http.StatusOK, "unmounted")
+	}
+	n.restartCluster()
+	n.requireStatuses(paths, http.StatusOK, "unmounted at the start")
+	n.requireStatuses([]string{"/v1/titles/readme~2Funknown.mp4"}, http.StatusNotFound, "never stored")
+	n.runScript("umount archive/swapped archive")
+	n.restartCluster()
+	n.requireStatuses(paths, http.StatusOK, "source directory unmounted")
+
+	n.runScript("mount --bind root archive; " + mountDisks + "; rm -r disks/*/week root/link.mp4 root/film.mp4")
+	n.restartCluster()
+	n.requireStatuses(paths, http.StatusNotFound, "deleted")
+}

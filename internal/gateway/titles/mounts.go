@@ -1,0 +1,218 @@
+package titles
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+// A missing title counts as deleted only while the mounts on which it was last found are mounted. A gateway
+// keeps them in memory and, for its next start and for other gateways, in segment.TrackMounts.
+
+const (
+	mountRecordFormat = 1
+	// probeWaitTimeout bounds the wait for the probe of a title whose mounts are to be recorded.
+	probeWaitTimeout = time.Minute
+	// mountCacheBytes holds about 100,000 titles. mountBytes is the memory of an entry, and of each of its mounts.
+	mountCacheBytes, mountBytes = 32 << 20, 128
+)
+
+// mountRecord is an object in segment.TrackMounts. The last one of a Host and Scope replaces the earlier ones.
+type mountRecord struct {
+	Format int    `json:"format"`
+	Host   string `json:"host"`
+	// Scope is the result of source.MountInspector.GetMountScope.
+	Scope  string         `json:"scope"`
+	Mounts []source.Mount `json:"mounts"`
+}
+
+// titleMounts are the mounts on which this gateway last found a title.
+type titleMounts struct {
+	mounts []source.Mount
+	// recordedAs is the key of index 0 of the track that is known to agree, or nil.
+	recordedAs atomic.Pointer[manifestKey]
+}
+
+// mountMemory is nil for a catalog without directories.
+type mountMemory struct {
+	inspector   source.MountInspector
+	host, scope string
+	byTitle     *otter.Cache[string, *titleMounts]
+}
+
+func newMountMemory(catalog source.Catalog) *mountMemory {
+	inspector, isInspector := catalog.(source.MountInspector)
+	if !isInspector || inspector.GetMountScope() == "" {
+		return nil
+	}
+	host, _ := os.Hostname()
+	return &mountMemory{
+		inspector: inspector, host: host, scope: inspector.GetMountScope(),
+		byTitle: otter.Must(&otter.Options[string, *titleMounts]{
+			MaximumWeight: mountCacheBytes,
+			Weigher:       func(id string, known *titleMounts) uint32 { return uint32(len(id) + mountBytes*(1+len(known.mounts))) },
+		}),
+	}
+}
+
+// loadMountedStatus is loadStatus, but fails for a missing title whose disk is not mounted.
+func (r *Resolver) loadMountedStatus(ctx context.Context, id string, previous sourceStatus) (sourceStatus, error) {
+	status, err := r.loadStatus(ctx, id, previous)
+	name, nameErr := decodeTitleID(id)
+	if r.mounts == nil || err != nil || nameErr != nil {
+		return status, err
+	}
+	if !status.hasTitle() {
+		if status, err = r.confirmAbsence(ctx, id, name, previous, status); err != nil || !status.hasTitle() {
+			return status, err
+		}
+	}
+	r.observeMounts(ctx, name, status)
+	return status, nil
+}
+
+// confirmAbsence repeats the look-up that gave status between two checks of the mounts, because they can change meanwhile.
+func (r *Resolver) confirmAbsence(ctx context.Context, id, name string, previous, status sourceStatus) (sourceStatus, error) {
+	expected, err := r.readExpectedMounts(ctx, id)
+	if known, isKnown := r.mounts.byTitle.GetIfPresent(id); isKnown {
+		expected = append(expected, known.mounts...)
+	} else if err != nil && previous.notFoundErr == nil {
+		return status, problem.Errorf(problem.Busy, "title %q is missing, and its recorded mounts are unreadable: %w", id, err)
+	}
+	if len(expected) == 0 {
+		return status, nil
+	}
+	if err := r.mounts.inspector.CheckMounts(ctx, name, expected); err != nil {
+		return status, err
+	}
+	if status, err = r.loadStatus(ctx, id, previous); err != nil || status.hasTitle() {
+		return status, err
+	}
+	return status, r.mounts.inspector.CheckMounts(ctx, name, expected)
+}
+
+// readExpectedMounts returns the recorded mounts of the versions of title id that are neither replaced nor deleted.
+func (r *Resolver) readExpectedMounts(ctx context.Context, id string) (expected []source.Mount, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
+	defer cancel()
+	entries, err := r.config.Store.ListEntries(ctx, id)
+	counts := countEntries(entries)
+	for first, count := range counts {
+		version := first.Title
+		if first.Track != segment.TrackMounts ||
+			counts[version.Key(segment.TrackReplacements, 0)]%2 == 1 || counts[version.Key(segment.TrackDeletions, 0)]%2 == 1 {
+			continue
+		}
+		records, readErr := r.readMountRecords(ctx, version, count)
+		for _, record := range records {
+			expected = append(expected, record.Mounts...)
+		}
+		err = cmp.Or(err, readErr)
+	}
+	return expected, err
+}
+
+// readMountRecords returns this host's last record among the first count of version or, if
+// it has none, that of each other host. Another host can have its own copy, on other disks.
+func (r *Resolver) readMountRecords(ctx context.Context, version segment.TitleVersion, count uint32) ([]mountRecord, error) {
+	var others []mountRecord
+	for ; count > 0; count-- {
+		object, err := r.config.Store.Get(ctx, version.Key(segment.TrackMounts, count-1))
+		if err != nil {
+			return nil, err
+		}
+		var record mountRecord
+		if err := json.Unmarshal(object.Data, &record); err != nil || record.Format != mountRecordFormat {
+			return nil, fmt.Errorf("mount record %d is not JSON of format %d", count-1, mountRecordFormat)
+		}
+		isReplaced := slices.ContainsFunc(others, func(later mountRecord) bool { return later.Host == record.Host })
+		if record.Scope != r.mounts.scope || isReplaced {
+			continue
+		} else if record.Host == r.mounts.host {
+			return []mountRecord{record}, nil
+		}
+		record.Mounts = clearFileSystemIDs(record.Mounts)
+		others = append(others, record)
+	}
+	return others, nil
+}
+
+func clearFileSystemIDs(mounts []source.Mount) []source.Mount {
+	mounts = slices.Clone(mounts)
+	for index := range mounts {
+		mounts[index].FileSystemID = ""
+	}
+	return mounts
+}
+
+// observeMounts keeps the earlier mounts after a failure. The next refresh of the status tries again.
+func (r *Resolver) observeMounts(ctx context.Context, name string, status sourceStatus) {
+	id := status.title.ID
+	// Without the names of the chunks, their disk could be unmounted already.
+	isPartial := sealed.IsManifestName(name) && len(status.chunks.names) == 0
+	known, isKnown := r.mounts.byTitle.GetIfPresent(id)
+	mounts, err := r.mounts.inspector.FindMounts(ctx, name, status.chunks.names)
+	if err != nil {
+		return
+	} else if !isKnown || !isPartial && !slices.Equal(known.mounts, mounts) {
+		known = &titleMounts{mounts: mounts}
+		r.mounts.byTitle.Set(strings.Clone(id), known)
+	}
+	r.audits.DoChan(fmt.Sprintf("%s %s mounts %p", id, status.title.Revision, known), func() (any, error) {
+		return nil, r.recordMounts(status.title, known, isPartial)
+	})
+}
+
+// recordMounts adds a record to the current generation of ref once that is probed, unless the records agree with known.
+func (r *Resolver) recordMounts(ref segment.TitleRef, known *titleMounts, isPartial bool) error {
+	ctx, cancel := context.WithTimeout(r.lifetime, probeWaitTimeout)
+	defer cancel()
+	ref, err := r.skipEndedGenerations(ctx, ref)
+	first := manifestKey{ref.Key(segment.TrackMounts, 0), r.config.View.GetResetCount()}
+	if recordedAs := known.recordedAs.Load(); err != nil || recordedAs != nil && *recordedAs == first {
+		return err
+	}
+	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
+	defer title.Release()
+	count := countMarkers(title, segment.TrackMounts)
+	if count == 0 && len(known.mounts) == 0 || count > 0 && isPartial || count >= maxMarkerCount {
+		return nil
+	}
+	records, err := r.readMountRecords(ctx, ref.TitleVersion, count)
+	if err != nil {
+		return err
+	}
+	differs := func(record mountRecord) bool {
+		if record.Host != r.mounts.host {
+			return !slices.Equal(record.Mounts, clearFileSystemIDs(known.mounts))
+		}
+		return !slices.Equal(record.Mounts, known.mounts)
+	}
+	if len(records) > 0 && !slices.ContainsFunc(records, differs) {
+		known.recordedAs.Store(&first)
+		return nil
+	}
+	if _, err := r.GetManifest(ctx, ref.ID, ref.TitleVersion, func() error { return nil }); err != nil {
+		return err
+	}
+	record := mountRecord{Format: mountRecordFormat, Host: r.mounts.host, Scope: r.mounts.scope, Mounts: known.mounts}
+	data, err := json.Marshal(record)
+	if err == nil {
+		_, _, err = r.config.Store.PublishContent(ctx, ref.Key(segment.TrackMounts, count), storeclient.Content{Data: data})
+	}
+	return err
+}

@@ -1,0 +1,73 @@
+package mounts
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// maxLinkCount is the kernel's limit for one path.
+const maxLinkCount = 40
+
+// MakeAbsolute is filepath.Abs without access to a file system, and without removal of "..", which can follow a link.
+func MakeAbsolute(location string) string {
+	if path.IsAbs(location) {
+		return location
+	}
+	workingDirectory, _ := syscall.Getwd()
+	return workingDirectory + "/" + location
+}
+
+// Resolution is the result of Table.ResolvePath.
+type Resolution struct {
+	// Position is that of the file, or where it would be if it does not exist.
+	Position
+	// Root is the path of the location without symbolic links.
+	Root   string
+	Exists bool
+}
+
+// ResolvePath follows the absolute path location and then name, whose links must stay within location. It calls
+// visit before each access to a path, and fails only with an error of visit.
+func (t *Table) ResolvePath(location, name string, visit func(Position) error) (Resolution, error) {
+	root, exists, err := t.followElements("/", location, false, visit)
+	resolved := path.Join(root, name)
+	if exists {
+		resolved, exists, err = t.followElements(root, name, true, visit)
+	}
+	return Resolution{Position: t.locatePath(resolved), Root: root, Exists: exists}, err
+}
+
+func (t *Table) followElements(
+	base, name string, isConfined bool, visit func(Position) error,
+) (current string, exists bool, _ error) {
+	current, elements := base, strings.Split(name, "/")
+	for linkCount := 0; len(elements) > 0; {
+		element, parent := elements[0], current
+		if elements = elements[1:]; element == ".." && isConfined && current == base {
+			return current, false, nil
+		}
+		if current = path.Join(current, element); element == "" || element == "." || element == ".." {
+			continue
+		}
+		if err := visit(t.locatePath(current)); err != nil {
+			return current, false, err
+		}
+		info, err := os.Lstat(current)
+		if err != nil {
+			return path.Join(append([]string{current}, elements...)...), false, nil
+		} else if info.Mode()&os.ModeSymlink == 0 {
+			continue
+		}
+		target, err := os.Readlink(current)
+		if linkCount++; err != nil || linkCount > maxLinkCount || isConfined && path.IsAbs(target) {
+			return current, false, nil
+		}
+		if current, elements = parent, slices.Concat(strings.Split(target, "/"), elements); path.IsAbs(target) {
+			current = "/"
+		}
+	}
+	return current, true, nil
+}

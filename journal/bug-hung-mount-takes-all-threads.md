@@ -1,0 +1,10 @@
+# A burst of requests for a hung mount took every thread of the source
+
+- **Found by** an independent tester (a model) of sources.
+- **Symptom:** after 3,000 listings of different names below a hung FUSE mount, the gateway had 2,058 threads, and healthy titles answered 503.
+- **Cause:** all calls shared one limit, and the guard recognized a hung mount only after a second. Links to it were never recognized.
+- **Fix:** a call looks up its path element by element, and holds a permit of the mount, directory and file at which it is. Each takes
+  at most as many permits as it leaves free. Stalls belong to a mount ID, so a lazy unmount needs no special case. The same burst now leaves 104 threads.
+- **Cost:** one more `lstat` for each path element, and one `poll` for each call; not measured. One file has at most 64 concurrent reads.
+- **Test:** `TestBurstOnAHungMountLeavesThreadsForOtherFiles` and `TestHungDirectoryLeavesThreadsForTheRestOfItsMount` in
+  internal/source/objectstore, on a simulated file system. A real FUSE mount was tried by script only.

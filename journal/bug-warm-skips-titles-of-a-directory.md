@@ -1,0 +1,13 @@
+# `warm` of a directory exited 0 without some of its titles
+
+- **Found by** an independent tester (a model) of operator.
+- **Symptom:** titles in a directory without permission, and titles that a cached listing lacked, were not encoded.
+- **Cause:** `warm` used the listing for browsing, which hides unreadable directories, and answers from an earlier scan in an outage
+  or for a large directory.
+- **Fix:** `warm` sends `listing_id`. The gateway then answers from a scan that began after it first saw that ID, and fails for a directory that is
+  unreadable, or empty since an unmount that it saw. `warm` encodes the other titles, names those directories and exits 1. Files whose status
+  cannot be read are listed, and fail their look-up.
+- **Cost:** each run reads every directory again, and retries the first unavailable one for a minute. To a gateway that started after the
+  unmount, a bare mount point is an empty directory.
+- **Test:** `TestUnreadableDirectoriesFailTheRunAfterTheOtherTitles` in internal/warm, `TestListingIDGivesAScanThatStartedLaterOrAnError` in
+  internal/gateway/titleindex and `TestCheckDirectoryFailsOnlyWithoutPermission` in internal/source/objectstore.
