@@ -10,6 +10,6 @@
 MiB, and otherwise bisects between 16 samples. A job of a sampled title checks each map that it reads. If one is new, it starts a new version, whose
 probe reads all.
 
-**Cost.** About 2 MB more in the probe of a 146 MB stream. Video between the new map and the next keyframe is left out, as by a receiver.
+**Cost.** About 2 MB more in the probe of a 146 MB stream. For video that continues, see bug-passage-within-gop-loses-video.md.
 
 **Tests.** TestJoinedRecordingsPlayInOrder, TestPassageBetweenTwoSamplesNeedsAFullProbe.

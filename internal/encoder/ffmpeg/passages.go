@@ -22,6 +22,8 @@ type passage struct {
 	Ranges container.Passage
 	// Start and End are media times of the title, to whose time 0 the Origin in Data also refers.
 	Start, End time.Duration
+	// AudioLead is how long before Start its audio can play, beside the last GOP of the passage before it.
+	AudioLead time.Duration `json:",omitempty"`
 	// FirstPage is added to the page numbers in Data.
 	FirstPage uint32
 	Data      titleData
@@ -33,12 +35,7 @@ type passageFile struct {
 	ranges container.Passage
 }
 
-func (f *passageFile) Size() (size int64) {
-	for _, current := range f.ranges {
-		size += current.Length()
-	}
-	return size
-}
+func (f *passageFile) Size() int64 { return f.ranges.CountBytes() }
 
 func (f *passageFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (count int, _ error) {
 	reader := source.NewReader(ctx, f.File) // The read plan in ctx has the offsets of the passage.
@@ -76,7 +73,7 @@ func (r *titleReader) openPassage(ctx context.Context, job *transcode.Job, opene
 func (r *titleReader) listPassages(job *transcode.Job) []passage {
 	start, end := segment.GetStart(job.Segments.Start)-passageMargin, segment.GetStart(job.Segments.End)+passageMargin
 	return slices.DeleteFunc(slices.Clone(r.data.Passages), func(current passage) bool {
-		return current.End < start || current.Start > end
+		return current.End < start || current.Start-current.AudioLead > end
 	})
 }
 

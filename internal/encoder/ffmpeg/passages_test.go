@@ -155,3 +155,63 @@ func TestLargeLiveRecordingJoinedWithAShortOne(t *testing.T) {
 		}
 	}
 }
+
+func TestFLVWithAnEmptyAudioConfigurationIsOnePassage(t *testing.T) {
+	t.Parallel()
+	stream := recordingPart{0, 8, mainOptions}.generateSource(t, "ts")
+	title := probeTitle(t, generateFile(t, "flv", "-i %s -c copy", writeTemporaryFile(t, "source.ts", stream)))
+	require.Equal(t, listNumbers(0, 200), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)))
+	require.Empty(t, title.Manifest.Warnings)
+	title.checkTones(t)
+}
+
+// splitAtFrame returns the program tables or the AAC configuration of a file,
+// and the bytes before and from the video frame at index in decoding order.
+func splitAtFrame(extension string, data []byte, index int) (header, before, after []byte) {
+	const packetBytes, flvHeaderBytes = 188, 13
+	var offsets []int
+	for offset := 0; extension == "ts" && offset < len(data); offset += packetBytes {
+		if string(data[offset+1:offset+3]) == "\x41\x00" {
+			offsets = append(offsets, offset)
+		}
+	}
+	for offset := flvHeaderBytes; extension == "flv" && offset < len(data); {
+		tag := data[offset:][:15+container.ParseUint(data[offset+1:offset+4])]
+		if tag[0] == 9 && tag[12] == 1 {
+			offsets = append(offsets, offset)
+		} else if tag[0] == 8 && tag[12] == 0 {
+			header = tag
+		}
+		offset += len(tag)
+	}
+	if extension == "ts" {
+		header = data[:3*packetBytes]
+	}
+	return header, data[:offsets[index]], data[offsets[index]:]
+}
+
+func TestVideoContinuesWhereTheAudioIsReplacedWithinAGOP(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ extension, video, firstAudio, secondAudio string }{
+		"another PID":   {"ts", h264Options + "-g 100", "mp2", "ac3 -streamid 1:258"},
+		"another codec": {"ts", h264Options + "-g 275 -bf 0", "mp2", "aac -tables_version 1"},
+		"large MPEG-2":  {"ts", "-q:v 2 -g 100 -sc_threshold 1000000000", "mp2 -muxrate 50M", "ac3 -streamid 1:258 -muxrate 50M"},
+		"FLV":           {"flv", h264Options + "-g 100 -bf 0", "aac -ac 2", "aac"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			generateSource := func(audio string) []byte {
+				return recordingPart{0, 14, test.video + " -c:a " + audio}.generateSource(t, test.extension)
+			}
+			_, before, _ := splitAtFrame(test.extension, generateSource(test.firstAudio), 112)
+			header, _, after := splitAtFrame(test.extension, generateSource(test.secondAudio), 112)
+			title := probeTitle(t, slices.Concat(before, header, after))
+			require.Equal(t, listNumbers(0, 350), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)))
+			require.Len(t, title.Manifest.Tracks, 2)
+			for _, index := range []uint32{0, 1, 3, 4, 5} {
+				samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, index))
+				require.InDelta(t, 2*index+1, measureToneTime(samples), 0.3, "tone of segment %d", index)
+			}
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/joined"
@@ -59,12 +60,15 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 		return problem.Errorf(problem.UnsupportedMedia, "the timestamps or the streams of the source restart so often "+
 			"that it has %d pieces, expected at most %d: remux it", count, maxPassageRangeCount)
 	}
-	probes, durations, errs := make([]*titleProbe, len(passages)), make([]time.Duration, len(passages)), make([]error, len(passages))
+	probes, errs := make([]*passageProbe, len(passages)), make([]error, len(passages))
 	var group errgroup.Group
 	group.SetLimit(passageConcurrency)
 	for index, ranges := range passages {
 		group.Go(func() error {
-			probes[index], durations[index], errs[index] = p.probePassage(ctx, ranges, p.readsEveryPacket)
+			probes[index], errs[index] = p.probePassage(ctx, ranges, p.readsEveryPacket)
+			if errs[index] == nil && programs != nil {
+				probes[index].data.Program = &programs[index]
+			}
 			return nil
 		})
 	}
@@ -78,10 +82,13 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 			continue
 		} else if err != nil {
 			return err
-		} else if programs != nil {
-			probed.data.Program = &programs[index]
 		}
-		p.addPassage(probed, passages[index], durations[index])
+		if index+1 < len(probes) && errs[index+1] == nil {
+			if err := p.completeLastGOP(ctx, probed, probes[index+1]); err != nil {
+				return err
+			}
+		}
+		p.addPassage(probed)
 		warnings = append(warnings, probed.data.Description.Warnings...)
 	}
 	if p.data.Passages == nil {
@@ -92,43 +99,90 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 	return nil
 }
 
-// probePassage returns the probe and the duration of a passage. It reads every packet of one that would need an audit.
-func (p *titleProbe) probePassage(
-	ctx context.Context, ranges container.Passage, readsEveryPacket bool,
-) (*titleProbe, time.Duration, error) {
+// passageProbe is the probe of one passage.
+type passageProbe struct {
+	*titleProbe
+	ranges container.Passage
+	// audioLead is passage.AudioLead.
+	duration, audioLead time.Duration
+}
+
+// probePassage reads every packet of a passage that would need an audit.
+func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage, readsEveryPacket bool) (*passageProbe, error) {
 	file := &passageFile{File: p.file, ranges: ranges}
 	probed := &titleProbe{
 		runner: p.runner, logger: p.logger, source: source.NewReader(ctx, file), file: file,
 		data: titleData{Format: titleDataFormat}, readsEveryPacket: readsEveryPacket,
 	}
 	if err := classifyDescriptionError(probed.describeSource(ctx)); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	manifest, err := probed.buildManifest(ctx, file)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	} else if probed.audit != nil && !readsEveryPacket {
 		return p.probePassage(ctx, ranges, true)
 	} else if description := probed.data.Description; description.Video == nil {
 		// The manifest has rounded the duration to AAC frames, which would be audible between two links of an album.
 		if exact := description.Audio[0].End - description.Origin; (exact - manifest.Duration).Abs() < maxDurationChange {
-			return probed, exact, nil
+			return &passageProbe{titleProbe: probed, ranges: ranges, duration: exact}, nil
 		}
 	}
-	return probed, manifest.Duration, nil
+	return &passageProbe{titleProbe: probed, ranges: ranges, duration: manifest.Duration}, nil
+}
+
+// completeLastGOP gives current the video that precedes the first keyframe of next, if only the audio changes between them.
+// next then starts with that keyframe, and its audio earlier.
+func (p *titleProbe) completeLastGOP(ctx context.Context, current, next *passageProbe) error {
+	own, later := current.data.Description, next.data.Description
+	if own.Format != media.FormatMPEGTS && own.Format != media.FormatFLV || own.Video == nil || later.Video == nil ||
+		own.Video.Codec != later.Video.Codec || own.Video.ID != later.Video.ID {
+		return nil
+	}
+	keyframe, err := probe.Scanner{Runner: p.runner, Source: next.source, Description: later}.FindLateKeyframe(ctx)
+	if keyframe == nil || err != nil {
+		return err
+	}
+	ranges := slices.Clone(current.ranges)
+	ranges[len(ranges)-1].End = next.ranges.FindSourceOffset(keyframe.Offset)
+	completed, err := p.probePassage(ctx, ranges, p.readsEveryPacket)
+	if problem.GetCode(err) == problem.UnsupportedMedia {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	video, skipped := completed.data.Description.Video, keyframe.Time-later.Origin
+	if video == nil || video.End <= own.Video.End || skipped >= next.duration {
+		return nil // The timestamps restart.
+	}
+	if current.data.Program != nil {
+		current.data.Program.EndOffset = current.ranges.CountBytes()
+	}
+	audioEnd := own.Origin
+	for _, audio := range own.Audio {
+		audioEnd = max(audioEnd, audio.End)
+	}
+	own.Video.End, current.data.Layout = video.End, completed.data.Layout
+	current.ranges, current.duration = ranges, video.End-own.Origin
+	later.Video.Start, later.Origin = keyframe.Time, keyframe.Time
+	next.duration, next.audioLead = next.duration-skipped, max(video.End-audioEnd, 0)
+	return nil
 }
 
 // addPassage lets a passage follow the others.
-func (p *titleProbe) addPassage(probed *titleProbe, ranges container.Passage, duration time.Duration) {
-	added := passage{Ranges: ranges, FirstPage: p.pages.AddPages(probed.pages...), Data: probed.data}
+func (p *titleProbe) addPassage(probed *passageProbe) {
+	added := passage{
+		Ranges: probed.ranges, AudioLead: probed.audioLead, FirstPage: p.pages.AddPages(probed.pages...), Data: probed.data,
+	}
 	if count := len(p.data.Passages); count > 0 {
 		added.Start = p.data.Passages[count-1].End
 	}
 	description := added.Data.Description
+	start, end := description.Origin-probed.audioLead, description.Origin+probed.duration
 	for _, audio := range description.Audio {
-		audio.Start, audio.End, audio.IsCut = max(audio.Start, description.Origin), min(audio.End, description.Origin+duration), true
+		audio.Start, audio.End, audio.IsCut = max(audio.Start, start), min(audio.End, end), true
 	}
-	added.End, description.Origin = added.Start+duration, description.Origin-added.Start
+	added.End, description.Origin = added.Start+probed.duration, description.Origin-added.Start
 	p.data.Passages = append(p.data.Passages, added)
 }
 

@@ -17,6 +17,22 @@ const (
 // Passage holds the byte ranges that make up one of several recordings in a source, as a file of its own.
 type Passage []source.Range
 
+// CountBytes returns the size of the passage.
+func (p Passage) CountBytes() (size int64) {
+	for _, current := range p {
+		size += current.Length()
+	}
+	return size
+}
+
+// FindSourceOffset converts an offset within the passage to one of the source.
+func (p Passage) FindSourceOffset(offset int64) int64 {
+	for len(p) > 1 && offset >= p[0].Length() {
+		p, offset = p[1:], offset-p[0].Length()
+	}
+	return p[0].Start + offset
+}
+
 // SplitAt returns the passages of a source of size bytes in which another starts at each of offsets, or nil without offsets.
 func SplitAt(offsets []int64, size int64) (passages []Passage) {
 	if len(offsets) == 0 {

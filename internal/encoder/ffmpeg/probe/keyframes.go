@@ -99,3 +99,26 @@ func (s *KeyframeScan) addRecord(record scanRecord) {
 		})
 	}
 }
+
+// LateKeyframe is the first keyframe of a video that starts within a GOP.
+type LateKeyframe struct {
+	Offset int64
+	Time   time.Duration
+}
+
+// FindLateKeyframe returns nil if the video starts with a keyframe, or has none near its start.
+func (s Scanner) FindLateKeyframe(ctx context.Context) (keyframe *LateKeyframe, err error) {
+	const maxGOPFrameCount = 2000
+	packetCount, isFound := 0, false
+	err = s.scanVideo(ctx, func(packet scanRecord) {
+		offset, offsetErr := strconv.ParseInt(packet.getField("pos"), 10, 64)
+		instant, hasTime := packet.getTime("pts_time")
+		if !isFound && strings.HasPrefix(packet.getField("flags"), "K") {
+			if isFound = true; packetCount > 0 && offsetErr == nil && hasTime {
+				keyframe = &LateKeyframe{Offset: offset, Time: instant}
+			}
+		}
+		packetCount++
+	}, "-read_intervals", "%+#"+strconv.Itoa(maxGOPFrameCount), "-show_entries", "packet=pts_time,pos,flags")
+	return keyframe, err
+}

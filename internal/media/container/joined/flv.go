@@ -214,6 +214,7 @@ func (t *flvTag) parseBody(body []byte) {
 		}
 	}
 	switch {
+	case hasPacketType && packetType == 0 && len(body) == 2: // ffmpeg writes this before it has seen an ADTS frame.
 	case hasPacketType && packetType == 0:
 		t.configuration = bytes.Clone(body[1:])
 	case hasPacketType && packetType != 1 || t.kind == videoTag && body[0]>>4&7 == commandFrame:

@@ -37,6 +37,8 @@ type Program struct {
 	Number uint16 `json:",omitempty"`
 	// Streams holds the stream type, shifted left by 16 bits, and the PID of each stream that can be video or audio.
 	Streams []uint32
+	// EndOffset, if set, is where the map of the next passage starts within this one.
+	EndOffset int64 `json:",omitempty"`
 }
 
 // isReplacedBy reports whether other, a later map of the program, both removes and adds a stream.
@@ -272,7 +274,7 @@ type programWatcher struct {
 func (w programWatcher) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := w.source.ReadAt(buffer, offset)
 	for _, current := range listMaps(buffer[:count], offset) {
-		if w.program.isReplacedBy(current.Program) {
+		if w.program.isReplacedBy(current.Program) && (w.program.EndOffset == 0 || current.offset < w.program.EndOffset) {
 			return 0, ErrProgramChanged
 		}
 	}

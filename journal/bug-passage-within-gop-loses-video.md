@@ -1,0 +1,14 @@
+# A change of the audio stream within a GOP dropped the rest of that GOP
+
+**Found by** an independent tester (a model) of clients and formats. It came with the passages of joined recordings, and was never released.
+
+**Symptom.** A transport stream of 24 s whose program map replaces MP2 by AC-3 at 9 s played for 21 s. Everything after the change was 3 s early.
+
+**Cause.** Each passage was decoded as a file, from its first keyframe, although the video had continued.
+
+**Fix.** If a passage of MPEG-TS or FLV starts within a GOP of the same video stream, the passage before it extends to the next keyframe. The later one
+starts with that keyframe, and its audio plays from the change on, beside the other's video.
+
+**Cost.** One more ffprobe for each such boundary, and a second probe of the earlier passage. Not measured. If a passage has no keyframe at all, its video is still lost.
+
+**Test.** TestVideoContinuesWhereTheAudioIsReplacedWithinAGOP (four inputs).
