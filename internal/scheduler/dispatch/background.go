@@ -88,11 +88,14 @@ func (q *workQueue) accrueBackgroundBudgets() {
 
 func (q *workQueue) canClaimBackground() bool {
 	return q.background.rotation.Len() > 0 && !q.storeBackpressure.IsBusy[demand.Background] &&
-		q.ledger.HasOutputCredit() &&
+		q.canPublishFarWork() &&
 		(q.config.BackgroundBytesPerSecond == 0 || q.background.byteCredit > 0)
 }
 
-func (q *workQueue) isShareDue() bool { return q.background.timeCredit > 0 && q.canClaimBackground() }
+// isShareDue is false while the store is saturated, because a share of the slots can be most of its rate.
+func (q *workQueue) isShareDue() bool {
+	return q.background.timeCredit > 0 && !q.ledger.IsStoreSaturated() && q.canClaimBackground()
+}
 
 // claimBackground gives holder a claim for the title whose turn it is, and reports whether there was one.
 func (q *workQueue) claimBackground(holder *worker, slack time.Duration) bool {

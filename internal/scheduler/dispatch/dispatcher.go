@@ -67,6 +67,7 @@ type environment struct {
 	// remuxSlots is the part of slotCount that remuxes use.
 	remuxSlots        float64
 	storeBackpressure demand.Backpressure
+	storeQueueDelay   time.Duration
 	costs             costModel
 	statistics        statistics
 	ledger            *ledger.Ledger
@@ -202,6 +203,14 @@ func (d *Dispatcher) SetStoreCapacity(capacity model.PublishCapacity) {
 		d.storeRate = average.Moving{}
 	}
 	d.ledger.AccrueOutputCredit(d.getStoreRate(), capacity.IsLimit())
+	d.storeQueueDelay = capacity.QueueDelay
+}
+
+// canPublishFarWork reports whether the store can take the output of work that has slack. The credit alone
+// misses what was claimed before the store's rate was known, or before it fell.
+func (e *environment) canPublishFarWork() bool {
+	const maxStoreQueueDelay = time.Second
+	return e.ledger.HasOutputCredit() && e.storeQueueDelay < maxStoreQueueDelay
 }
 
 func (d *Dispatcher) getStoreRate() float64 {
@@ -225,8 +234,12 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.sessions.expireSessions()
 	d.detectSilentViewers()
 	d.calibrateCharges()
+	slotCount := d.slotCount
+	if d.ledger.IsStoreSaturated() {
+		slotCount = d.reachedSlotCount // Workers that wait for the store are not scarce.
+	}
 	d.ledger.Tick(ledger.Conditions{
-		Capacity:      ledger.Load{ledger.Workers: float64(d.slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
+		Capacity:      ledger.Load{ledger.Workers: float64(slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
 		SegmentCost:   time.Duration(d.costs.getUnitCost() * (1 - d.costs.remuxShare.Mean)),
 		IsLagging:     d.planner.getQueueSlack() < 2*spareSlack,
 		IdleSlotCount: d.pool.countIdleSlots(),

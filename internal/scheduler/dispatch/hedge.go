@@ -72,7 +72,8 @@ func (t *leaseTable) isOverdue(held *lease) bool {
 	elapsed, cost := t.now-held.progressedAt, t.costs.estimateStepCost(held, held.holder)
 	switch {
 	case index < held.nextIndex:
-		return elapsed > overdueMargin && !t.ledger.IsStoreSaturated()
+		// A saturated store would serve a hedge no sooner, unless the first publish is deferrable.
+		return elapsed > overdueMargin && (!t.ledger.IsStoreSaturated() || held.Tier == demand.Background)
 	case !held.track.hasCostSample():
 		// An expensive source is likelier than a slow worker, but a stalled one must not cost the deadline.
 		return elapsed > max(2*cost+overdueMargin, demand.MustDeadline/2)

@@ -182,7 +182,7 @@ func (q *workQueue) findHead() (*cursor, time.Duration) {
 			}
 		}
 	}
-	if headSlack > 0 && (q.storeBackpressure.IsBusy[demand.Soon] || !q.ledger.HasOutputCredit()) || q.ledger.IsOutputBlocked() {
+	if headSlack > 0 && (q.storeBackpressure.IsBusy[demand.Soon] || !q.canPublishFarWork()) || q.ledger.IsOutputBlocked() {
 		return nil, claim.IdleSlack
 	}
 	return head, headSlack

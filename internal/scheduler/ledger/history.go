@@ -55,7 +55,12 @@ func (h *history) findPeaks() (capacity, usedLessAdmitted Load) {
 	usedLessAdmitted = h.getSample(0).totals.Admitted.Scale(-1)
 	for age := range holdTicks {
 		past := h.getSample(age)
-		capacity, usedLessAdmitted = capacity.Max(past.capacity), usedLessAdmitted.Max(past.used.subtract(past.totals.Admitted))
+		// An infinite capacity was only unknown.
+		if age == 0 || !math.IsInf(past.capacity[Store], 1) {
+			capacity[Store] = max(capacity[Store], past.capacity[Store])
+		}
+		capacity[Workers] = max(capacity[Workers], past.capacity[Workers])
+		usedLessAdmitted = usedLessAdmitted.Max(past.used.subtract(past.totals.Admitted))
 	}
 	return capacity, usedLessAdmitted
 }

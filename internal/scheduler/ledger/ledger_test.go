@@ -297,3 +297,10 @@ func TestASchedulerWithoutAdmittedSessionsSuspendsNothing(t *testing.T) {
 	require.Zero(t, countAdmitted(newcomers))
 	require.Less(t, c.schedulers[0].GetSums().Charged[Workers], 6.0)
 }
+
+func TestTheRateOfTheStoreAppliesAsSoonAsItIsKnown(t *testing.T) {
+	c := newTestCluster(1, 1000)
+	c.capacity[Store] = 21
+	c.advanceTime(claim.TickInterval)
+	require.LessOrEqual(t, countAdmitted(c.startSessions(100, 0, 0)), 21)
+}

@@ -128,8 +128,12 @@ func (m *Manager) requestClaims() {
 			mostUrgent = schedulerLink
 		}
 	}
-	if count > 0 && mostUrgent != nil && m.isTakingClaims() && (mostUrgent.queueStartAt < m.now || !m.isPublishBacklogged()) {
+	switch {
+	case count <= 0 || mostUrgent == nil || !m.isTakingClaims():
+	case !m.isPublishBacklogged():
 		mostUrgent.report.RequestCount += count * m.computeBatchLength(mostUrgent.queueSlack)
+	case mostUrgent.queueStartAt < m.now && mostUrgent.countRequests() == 0:
+		mostUrgent.report.RequestCount = 1 // Only the head of the queue is known to be out of slack.
 	}
 }
 

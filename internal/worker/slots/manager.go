@@ -7,11 +7,13 @@ package slots
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/segment"
@@ -20,9 +22,11 @@ import (
 const (
 	// encodeTimeout bounds the slot time of one segment. probeTimeout lets a full probe or a review read 40 GB at 12 MB/s.
 	encodeTimeout, probeTimeout = 5 * time.Minute, time.Hour
-	// maxPublishTicks is the age of an unfinished publish at which the worker stops
+	// maxPublishTicks is the time by which a publish is overdue when the worker stops
 	// taking claims. It is longer than an election in the store.
 	maxPublishTicks = int(2500 * time.Millisecond / claim.TickInterval)
+	// backlogTicks is the age of any unfinished publish from which the worker takes only work that is out of slack.
+	backlogTicks = int(time.Second / claim.TickInterval)
 	// publishBacklog, plus one for each slot, is the number of unfinished publishes from which the worker takes only
 	// work that is out of slack. It bounds the queue that builds up before the schedulers can detect congestion.
 	publishBacklog = 16
@@ -83,9 +87,10 @@ type Manager struct {
 }
 
 type publish struct {
-	job       *job
-	index     uint32
-	startTick int
+	job   *job
+	index uint32
+	// dueTick is startTick plus the slack. Until then, a saturated store serves other publishes first.
+	startTick, dueTick int
 }
 
 // NewManager returns a manager that is connected to no scheduler.
@@ -207,6 +212,10 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment 
 	held.nextIndex++
 	if hasNextSegment = held.nextIndex < held.Segments.End; hasNextSegment {
 		held.startContinuation()
+		if held.Slack > 0 && m.isPublishQueueFull() {
+			m.releaseJob(held)
+			hasNextSegment = false
+		}
 	} else {
 		m.removeJob(held)
 	}
@@ -215,7 +224,11 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment 
 }
 
 func (m *Manager) addPublish(owner *job, index uint32) {
-	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount})
+	dueTick := m.tickCount + int(max(owner.Slack, 0)/claim.TickInterval)
+	if owner.Tier == demand.Background {
+		dueTick = math.MaxInt // The slack of the guaranteed share ranks only its encode.
+	}
+	m.publishes = append(m.publishes, publish{job: owner, index: index, startTick: m.tickCount, dueTick: dueTick})
 }
 
 // HandlePublished records the end of a publish. It follows each encoded whole segment and each join once.
@@ -333,10 +346,14 @@ func (m *Manager) reconcile() {
 
 func (m *Manager) isTakingClaims() bool {
 	return !m.isDraining && m.storelessTickCount < maxPublishTicks &&
-		(len(m.publishes) == 0 || m.tickCount-m.publishes[0].startTick < maxPublishTicks)
+		!slices.ContainsFunc(m.publishes, func(pending publish) bool { return m.tickCount-pending.dueTick >= maxPublishTicks })
 }
 
 func (m *Manager) isPublishBacklogged() bool {
+	return m.isPublishQueueFull() || len(m.publishes) > 0 && m.tickCount-m.publishes[0].startTick >= backlogTicks
+}
+
+func (m *Manager) isPublishQueueFull() bool {
 	return len(m.publishes) >= publishBacklog+m.config.SlotCount
 }
 
