@@ -29,13 +29,7 @@ func TestUnrepeatedParameterSetsOfALargeTitle(t *testing.T) {
 	}
 	fetchURL := func(url string) httpResult { return sendRequest(t, http.MethodGet, gateway.BaseURL+url, nil) }
 
-	// Only a job that reads the change finds it in GCM chunks.
-	sampled := getTitle("gcm.playhead")
-	require.NotNil(t, sampled.Original)
-	require.Equal(t, http.StatusGone, fetchURL(sampled.Original.FormatSegmentURL(splice.Start)).Status)
-	require.Eventually(t, func() bool { return getTitle(sampled.ID).Version != sampled.Version }, changeTimeout, serverPollInterval)
-
-	for _, id := range []string{"clear.mp4", "age.playhead", sampled.ID} {
+	for _, id := range []string{"clear.mp4", "age.playhead", "gcm.playhead"} {
 		title := getTitle(id)
 		require.Nil(t, title.Original)
 		for _, index := range []int{splice.End - 1, splice.Start} {

@@ -54,7 +54,5 @@ of 313 MB in S3, the right version was served 23 s after the first probe of the 
 - That the slice headers of a whole GOP reveal another weighted prediction flag. In 2 of 436 random clips every P header of a GOP parsed, also
   with range checks, and the original had corrupt frames. Such a change now supersedes the version too.
 
-## Still wrong
-- In a sealed title in S3 or GCM chunks, over 8 MiB: a seek past such a change, until any job has read it. The same holds for a change outside
-  the keyframes of a source over 64 MiB, for Matroska of that size without cues, and during an audit or after its worker dies.
-- Without an index, the probe checks H.264 up to 32 MB through `ffmpeg -c copy`, and jobs then decode from the start. Larger sources and HEVC are not checked.
+## Later
+[Sealed titles, containers without an index, and the time before an audit ends](bug-inherited-parameter-sets.md).

@@ -42,9 +42,8 @@ type Probe struct {
 	IndexPages [][]byte
 	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
 	HasStaleSidecars bool
-	// Audit, if set, does the reads that were too slow for the probe, and fails with
-	// ErrNeedsFullProbe if they contradict it. It uses only Title, File, Manifest and LoadIndexPage.
-	Audit func(ctx context.Context, job Job) error
+	// NeedsAudit asks for a call of Auditor.Audit in the background.
+	NeedsAudit bool
 }
 
 // LoadIndexPage is Job.LoadIndexPage for a probe that is not published.
@@ -72,6 +71,8 @@ type Job struct {
 	Threads int
 	// Suspension stops the job's use of CPU while more urgent work has its slot.
 	Suspension *Suspension
+	// Audit is nil if the output of the job is not stored.
+	Audit AuditControl
 }
 
 // Advance removes the first part from the job, or else its first segment.

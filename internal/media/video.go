@@ -53,6 +53,10 @@ type Video struct {
 	// InheritedSets holds what the probe has found. Only with HasAllInheritedSets has it read every packet.
 	InheritedSets       inheritance.Table `json:",omitempty"`
 	HasAllInheritedSets bool              `json:",omitempty"`
+	// AwaitsAudit means that the probe has not searched all keyframes for parameter sets. It stays set after the audit.
+	AwaitsAudit bool `json:",omitempty"`
+	// HasInBandSets means that the probe has found a parameter set in a packet, so a seek can skip others.
+	HasInBandSets bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.

@@ -39,7 +39,7 @@ type File interface {
 	// bytes that failed authentication. A read of no bytes only starts the read-ahead.
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
 	// NewSparseReader returns a reader for many scattered ranges of a few KiB, which bypasses
-	// the cache. It is nil if those would cost a large share of a read of the whole file.
+	// the cache, or nil. It does NOT authenticate an encrypted file: its bytes can only select what to read with ReadAt.
 	NewSparseReader(ctx context.Context) *io.SectionReader
 	// Size returns the plaintext length in bytes.
 	Size() int64

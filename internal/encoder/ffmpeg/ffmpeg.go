@@ -149,6 +149,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if err != nil {
 		return err
 	}
+	reader.data.startAudit(job)
 	reader.adaptToRunner(e.runner)
 	if video := reader.data.Description.Video; job.Track.Kind() == segment.KindVideo {
 		var release func()

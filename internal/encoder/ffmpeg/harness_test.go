@@ -67,12 +67,14 @@ type memoryFile struct {
 	readBytes   atomic.Int64
 	// sparseReader is nil for a file that behaves like sealed chunks.
 	sparseReader *io.SectionReader
-	// fault, if set, fails the reads that include the middle byte.
-	fault atomic.Pointer[error]
+	// fault, if set, fails the reads that include the middle byte, or one within faultMargin of it.
+	fault       atomic.Pointer[error]
+	faultMargin int64
 }
 
 func (f *memoryFile) ReadAt(_ context.Context, buffer []byte, offset int64) (int, error) {
-	if fault, middle := f.fault.Load(), f.Size()/2; fault != nil && offset <= middle && middle < offset+int64(len(buffer)) {
+	if fault, middle := f.fault.Load(), f.Size()/2; fault != nil &&
+		offset <= middle+f.faultMargin && middle-f.faultMargin < offset+int64(len(buffer)) {
 		return 0, *fault
 	}
 	f.readBytes.Add(int64(len(buffer)))

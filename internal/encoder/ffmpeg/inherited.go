@@ -172,6 +172,11 @@ func (r *titleReader) addPacketRepair(reader *container.Reader, excerpt *contain
 	var pendingSets, initialSets [][]byte
 	video, search := r.data.Description.Video, r.newParameterSearch(reader)
 	if search != nil && len(excerpt.Samples) > 0 {
+		readKeyframe := func() ([]byte, error) { return excerpt.ReadPayload(reader, excerpt.Samples[0]) }
+		instant := getSampleTime(excerpt, 0) - r.data.Description.Origin
+		if err := r.holdIndexedSeek(readKeyframe, excerpt.Samples[0].Offset, instant); err != nil {
+			return false, err
+		}
 		search.isMismatchKnown = r.hasDecoderFailed
 		if pendingSets, err = search.findInheritedSets(excerpt); isDamage(err) {
 			err = nil // The decoder reports it, if it affects these packets.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -15,13 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/wait"
 )
 
 // journal/inherited-parameter-sets.md has the measurements behind these values.
@@ -34,8 +31,6 @@ const (
 	headBatchSize, rangeConcurrency = 64, 4
 	// After minHeadScanTime, a probe leaves the heads to an audit if the rest would take longer than headScanTimeout.
 	minHeadScanTime, headScanTimeout = 50 * time.Millisecond, 600 * time.Millisecond
-	// An audit sleeps auditIdleFactor times as long as each batch took, because it holds no slot.
-	auditIdleFactor = 5
 	// maxInheritedSetBytes bounds what a manifest holds.
 	maxInheritedSetBytes = 1 << 20
 )
@@ -96,35 +91,6 @@ func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []in
 	return packets, err
 }
 
-// summarizeHeads returns the first packet of each extent. It stops if betweenBatches fails.
-func (s *parameterSearch) summarizeHeads(
-	content *io.SectionReader, extents []container.Extent, betweenBatches func(doneCount int) error,
-) ([]inheritance.Packet, error) {
-	heads := make([][]inheritance.Packet, len(extents))
-	for first := 0; first < len(extents); first += headBatchSize {
-		if first > 0 {
-			if err := betweenBatches(first); err != nil {
-				return slices.Concat(heads...), err
-			}
-		}
-		var group errgroup.Group
-		for index := first; index < min(first+headBatchSize, len(extents)); index++ {
-			group.Go(func() error {
-				search := s.withReader(container.NewSparseReader(content))
-				excerpt, err := s.data.getIndex().FindExtentStart(search.reader, s.video.Index, extents[index])
-				if err == nil {
-					heads[index], err = search.summarizeSamples(excerpt, container.PacketPrefixBytes)
-				}
-				return ignoreDamage(err)
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-	}
-	return slices.Concat(heads...), nil
-}
-
 // listHeadExtents returns the keyframes and the small packets before them, up to the first that is over maxBytes from the start.
 func (s *parameterSearch) listHeadExtents(pages container.Pages, maxBytes int64) (extents []container.Extent) {
 	previous := container.Extent{StartsWithKeyframe: true}
@@ -142,8 +108,9 @@ func (s *parameterSearch) listHeadExtents(pages container.Pages, maxBytes int64)
 	return extents
 }
 
-// summarizeForProbe returns as many packets as a probe can afford to read.
-func (p *titleProbe) summarizeForProbe(search *parameterSearch, sparseSource *io.SectionReader) ([]inheritance.Packet, error) {
+// summarizeForProbe returns as many packets as a probe can afford to read, and sets AwaitsAudit if it omits a keyframe.
+func (p *titleProbe) summarizeForProbe(ctx context.Context, search *parameterSearch) ([]inheritance.Packet, error) {
+	sparseSource := p.file.NewSparseReader(ctx)
 	maxFullScanBytes, maxListedBytes := int64(remux.MaxFullyInspectedBytes), int64(remux.MaxFullyInspectedBytes)
 	if p.readsEveryPacket {
 		maxFullScanBytes, maxListedBytes = math.MaxInt64, math.MaxInt64
@@ -164,42 +131,43 @@ func (p *titleProbe) summarizeForProbe(search *parameterSearch, sparseSource *io
 		}
 		video.HasAllInheritedSets = true
 		return search.summarizeRanges(bounds...)
+	case len(extents) == 0:
+		return nil, p.sampleUnindexedSets(ctx)
 	case sparseSource != nil:
-		return p.scanHeads(search, sparseSource, extents)
-	case len(extents) > 1:
+		return scanHeads(newHeadScan(ctx, search, p.file, sparseSource, extents))
+	default:
 		// Some encoders replace the container's parameter sets in their first packet, which the probe has read anyway.
-		first, err := search.summarizeHeads(p.source, extents[:1], nil)
+		video.AwaitsAudit = true
+		first, err := search.readHead(p.source, extents[0])
 		if err != nil || len(first) == 0 || !first[0].HasOtherSets(search.ConfiguredSets) {
-			return nil, err
+			return first, err
 		}
 		return search.summarizeRanges(video.Start, extents[min(len(extents)-1, 2)].Start+margin)
-	default:
-		return nil, nil
 	}
 }
 
-// scanHeads sets p.audit if it returns only the first heads.
-func (p *titleProbe) scanHeads(
-	search *parameterSearch, content *io.SectionReader, extents []container.Extent,
-) ([]inheritance.Packet, error) {
+// scanHeads sets AwaitsAudit if it returns only the first heads.
+func scanHeads(scan *headScan) ([]inheritance.Packet, error) {
 	startTime := time.Now()
-	packets, err := search.summarizeHeads(content, extents, func(doneCount int) error {
-		elapsed := time.Since(startTime)
-		if elapsed > minHeadScanTime && elapsed/time.Duration(doneCount)*time.Duration(len(extents)-doneCount) > headScanTimeout {
+	err := scan.scanExtents(func() error {
+		elapsed, doneCount := time.Since(startTime), len(scan.heads)
+		if doneCount > 0 && elapsed > minHeadScanTime &&
+			elapsed/time.Duration(doneCount)*time.Duration(len(scan.extents)-doneCount) > headScanTimeout {
 			return errScanTimeout
 		}
 		return nil
 	})
-	if logger := p.logger; errors.Is(err, errScanTimeout) {
-		p.audit, err = func(ctx context.Context, job encoder.Job) error { return auditHeads(ctx, job, extents, logger) }, nil
+	if scan.search.video.AwaitsAudit = errors.Is(err, errScanTimeout); err == nil || scan.search.video.AwaitsAudit {
+		_, err = scan.findChanges(nil) // It authenticates the heads that a change consists of.
 	}
-	return packets, err
+	return scan.listPackets(), err
 }
 
-// scanInheritedSets sets InheritedSets and HasAllInheritedSets of the video.
+// scanInheritedSets sets the fields of the video that describe its parameter sets.
 func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
-	if description := p.data.Description; !p.data.getIndex().HasStream(description.Video.Index) {
-		return probe.Scanner{Runner: p.runner, Source: p.source, Description: description}.DetectInheritedSets(ctx)
+	video := p.data.Description.Video
+	if !p.data.getIndex().HasStream(video.Index) {
+		return p.probeUnindexedSets(ctx)
 	}
 	search := (&titleReader{
 		data: p.data, source: p.source, loadPage: p.pages.LoadPage,
@@ -208,36 +176,21 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	if search == nil {
 		return nil
 	}
-	packets, err := p.summarizeForProbe(search, p.file.NewSparseReader(ctx))
-	search.video.InheritedSets = search.FindChanges(nil, packets)
-	if stored := p.storedVideo; stored != nil && stored.HasAllInheritedSets && !search.video.HasAllInheritedSets &&
-		len(stored.InheritedSets) >= len(search.video.InheritedSets) {
+	packets, err := p.summarizeForProbe(ctx, search)
+	video.InheritedSets = search.FindChanges(nil, packets)
+	if stored := p.storedVideo; stored != nil && stored.HasAllInheritedSets && !video.HasAllInheritedSets &&
+		len(stored.InheritedSets) >= len(video.InheritedSets) {
 		// A review keeps the result of a full probe.
-		search.video.InheritedSets, search.video.HasAllInheritedSets, p.audit = stored.InheritedSets, true, nil
+		video.InheritedSets, video.HasAllInheritedSets, video.AwaitsAudit = stored.InheritedSets, true, false
 		p.readsEveryPacket = true
 	}
-	if search.video.InheritedSets.CountBytes() > maxInheritedSetBytes {
+	video.HasInBandSets = video.HasInBandSets || len(video.InheritedSets) > 0 ||
+		slices.ContainsFunc(packets, func(packet inheritance.Packet) bool { return packet.HasOtherSets(nil) })
+	if video.InheritedSets.CountBytes() > maxInheritedSetBytes {
 		return problem.Errorf(problem.UnsupportedMedia,
 			"the keyframes inherit more than %d bytes of parameter sets from earlier packets", maxInheritedSetBytes)
 	}
 	return err
-}
-
-func auditHeads(ctx context.Context, job encoder.Job, extents []container.Extent, logger *slog.Logger) error {
-	reader, err := openTitle(ctx, job, logger)
-	if err != nil {
-		return err
-	}
-	search := reader.newParameterSearch(container.NewReader(reader.source))
-	batchStart := time.Now()
-	packets, err := search.summarizeHeads(job.File.NewSparseReader(ctx), extents, func(int) error {
-		defer func() { batchStart = time.Now() }()
-		return wait.Sleep(ctx, auditIdleFactor*time.Since(batchStart))
-	})
-	if err != nil {
-		return err
-	}
-	return search.checkSeeks(packets)
 }
 
 // checkSeeks fails with encoder.ErrNeedsFullProbe if a job would not find the parameter sets that one of packets inherits.

@@ -58,9 +58,9 @@ func TestInheritedSetsThatStillParse(t *testing.T) {
 			title.file.sparseReader = io.NewSectionReader(slowReader{bytes.NewReader(title.file.data)}, 0, title.file.Size())
 			result, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 			require.NoError(t, err)
-			require.NotNil(t, result.Audit)
+			require.True(t, result.NeedsAudit)
 			title.Probe, title.file.sparseReader = result, io.NewSectionReader(bytes.NewReader(title.file.data), 0, title.file.Size())
-			require.ErrorIs(t, result.Audit(t.Context(), title.newJob(segment.TrackManifest, 0, 1)), encoder.ErrNeedsFullProbe)
+			require.ErrorIs(t, title.runAudit(t.Context(), func(time.Duration) error { return nil }), encoder.ErrNeedsFullProbe)
 		})
 	}
 }

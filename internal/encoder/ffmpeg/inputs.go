@@ -22,6 +22,11 @@ import (
 
 // tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
 func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) (err error) {
+	if timeRange.Kind == segment.KindVideo {
+		if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
+			return err
+		}
+	}
 	repaired, err := r.repairAudio(ctx, timeRange)
 	if err != nil {
 		return err // The other inputs would replace the frames that need a repair with silence.
@@ -76,7 +81,8 @@ func (r *titleReader) attemptInput(in input.Input, timeRange media.TimeRange, at
 func (r *titleReader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
 	switch description, video, isVideo := r.data.Description, r.data.Description.Video, timeRange.Kind == segment.KindVideo; {
 	case timeRange.Stream.HasUnreliableSeeks,
-		isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes):
+		isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes),
+		isVideo && video.HasUnindexedInheritedSets:
 		return nil
 	case r.data.getIndex().HasStream(timeRange.Stream.Index):
 		return r.buildIndexedInput

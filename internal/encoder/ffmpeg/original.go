@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"context"
 	"io"
+	"time"
 	"weak"
 
 	"github.com/maypok86/otter/v2"
@@ -44,7 +45,12 @@ func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
 	}
 	ctx = source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
 	reader, track := newTitleReader(ctx, job, data, e.logger), job.Manifest.FindTrack(job.Track)
-	return reader.data.Remux.BuildSegment(reader.newRemuxSource(), job.Manifest, track, job.Segments.Start)
+	data.startAudit(job)
+	remuxSource := reader.newRemuxSource()
+	remuxSource.CheckKeyframe = func(packet []byte, offset int64, instant time.Duration) error {
+		return reader.holdIndexedSeek(func() ([]byte, error) { return packet, nil }, offset, instant)
+	}
+	return reader.data.Remux.BuildSegment(remuxSource, job.Manifest, track, job.Segments.Start)
 }
 
 func (r *titleReader) newRemuxSource() *remux.Source {

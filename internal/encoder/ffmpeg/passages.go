@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
@@ -58,13 +59,16 @@ func (f *passageFile) NewSparseReader(context.Context) *io.SectionReader { retur
 
 func (f *passageFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { return nil, nil }
 
+// buildJob returns job with the file and the index pages of the passage.
+func (p passage) buildJob(job encoder.Job) encoder.Job {
+	loadPage := job.LoadIndexPage
+	job.File = &passageFile{File: job.File, ranges: p.Ranges}
+	job.LoadIndexPage = func(ctx context.Context, page uint32) ([]byte, error) { return loadPage(ctx, p.FirstPage+page) }
+	return job
+}
+
 func (r *titleReader) openPassage(ctx context.Context, job *transcode.Job, opened passage) *titleReader {
-	passageJob := job.Job
-	passageJob.File = &passageFile{File: job.File, ranges: opened.Ranges}
-	passageJob.LoadIndexPage = func(ctx context.Context, page uint32) ([]byte, error) {
-		return job.LoadIndexPage(ctx, opened.FirstPage+page)
-	}
-	reader := newTitleReader(ctx, passageJob, opened.Data, r.logger)
+	reader := newTitleReader(ctx, opened.buildJob(job.Job), opened.Data, r.logger)
 	reader.adaptToRunner(r.runner)
 	return reader
 }

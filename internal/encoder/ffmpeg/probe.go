@@ -32,8 +32,6 @@ type titleProbe struct {
 	readsEveryPacket bool
 	// storedVideo is that of the stored probe in a review, and otherwise nil.
 	storedVideo *media.Video
-	// audit is encoder.Probe.Audit.
-	audit func(context.Context, encoder.Job) error
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
@@ -63,7 +61,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		p.data.UnreadRanges = recorder.selectRanges()
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
-	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, Audit: p.audit}, err
+	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: err == nil && p.data.needsBackgroundAudit()}, err
 }
 
 func classifyDescriptionError(err error) error {

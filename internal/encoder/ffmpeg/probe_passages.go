@@ -65,7 +65,7 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 	group.SetLimit(passageConcurrency)
 	for index, ranges := range passages {
 		group.Go(func() error {
-			probes[index], errs[index] = p.probePassage(ctx, ranges, p.readsEveryPacket)
+			probes[index], errs[index] = p.probePassage(ctx, ranges)
 			if errs[index] == nil && programs != nil {
 				probes[index].data.Program = &programs[index]
 			}
@@ -107,12 +107,11 @@ type passageProbe struct {
 	duration, audioLead time.Duration
 }
 
-// probePassage reads every packet of a passage that would need an audit.
-func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage, readsEveryPacket bool) (*passageProbe, error) {
+func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage) (*passageProbe, error) {
 	file := &passageFile{File: p.file, ranges: ranges}
 	probed := &titleProbe{
 		runner: p.runner, logger: p.logger, source: source.NewReader(ctx, file), file: file,
-		data: titleData{Format: titleDataFormat}, readsEveryPacket: readsEveryPacket,
+		data: titleData{Format: titleDataFormat}, readsEveryPacket: p.readsEveryPacket,
 	}
 	if err := classifyDescriptionError(probed.describeSource(ctx)); err != nil {
 		return nil, err
@@ -120,8 +119,6 @@ func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage,
 	manifest, err := probed.buildManifest(ctx, file)
 	if err != nil {
 		return nil, err
-	} else if probed.audit != nil && !readsEveryPacket {
-		return p.probePassage(ctx, ranges, true)
 	} else if description := probed.data.Description; description.Video == nil {
 		// The manifest has rounded the duration to AAC frames, which would be audible between two links of an album.
 		if exact := description.Audio[0].End - description.Origin; (exact - manifest.Duration).Abs() < maxDurationChange {
@@ -145,7 +142,7 @@ func (p *titleProbe) completeLastGOP(ctx context.Context, current, next *passage
 	}
 	ranges := slices.Clone(current.ranges)
 	ranges[len(ranges)-1].End = next.ranges.FindSourceOffset(keyframe.Offset)
-	completed, err := p.probePassage(ctx, ranges, p.readsEveryPacket)
+	completed, err := p.probePassage(ctx, ranges)
 	if problem.GetCode(err) == problem.UnsupportedMedia {
 		return nil
 	} else if err != nil {

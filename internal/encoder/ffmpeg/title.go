@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -97,6 +98,8 @@ type titleReader struct {
 	hasDecoderFailed bool
 	// hasAudioDecoderFailed is set by encodeAudio.
 	hasAudioDecoderFailed bool
+	// hold is nil in a probe.
+	hold *seekHold
 	// waitForSeekCheck is set by startSeekCheck.
 	waitForSeekCheck atomic.Pointer[func() error]
 }
@@ -115,13 +118,17 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	}
 	program := mpeg.WatchProgram(mp4.ApplyPatches(source.NewReader(ctx, job.File), data.Patches), data.Program)
 	program = mpeg.SelectStreams(program, data.Description.ProgramStreamIDs)
+	hold := &seekHold{}
+	if job.Audit != nil && job.Track.Kind() == segment.KindVideo {
+		hold.waitForAudit = func(instant time.Duration) error { return job.Audit.WaitForAudit(ctx, instant) }
+	}
 	var outliers *mpeg.OutlierFilter
 	if data.Description.IsMPEG() {
 		outliers = mpeg.NewOutlierFilter(program, data.Description)
 		program = outliers.OpenView()
 	}
 	return &titleReader{
-		data: data, outliers: outliers, source: mpeg.ApplySpans(program, data.Spans),
+		data: data, outliers: outliers, hold: hold, source: hold.watchKeyframes(mpeg.ApplySpans(program, data.Spans), data.Description),
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		logger:     logger.With("title", job.Title.ID, "track", job.Track),
@@ -137,9 +144,11 @@ func (r *titleReader) adaptToRunner(runner *process.Runner) {
 	}
 }
 
-// finishSeekCheck returns the result of the latest startSeekCheck, if there was one.
+// finishSeekCheck returns the result of the latest startSeekCheck, if there was one, after seekHold.holdOutput.
 func (r *titleReader) finishSeekCheck() error {
-	if wait := r.waitForSeekCheck.Load(); wait != nil {
+	if err := r.hold.holdOutput(); err != nil {
+		return err
+	} else if wait := r.waitForSeekCheck.Load(); wait != nil {
 		return (*wait)()
 	}
 	return nil

@@ -59,17 +59,44 @@ func (p Packet) HasOtherSets(sets [][]byte) bool {
 	})
 }
 
+// ListSets returns the parameter sets in the packet.
+func (p Packet) ListSets() (sets [][]byte) {
+	for _, parsed := range p.units {
+		if parsed.key != noKey {
+			sets = append(sets, parsed.data)
+		}
+	}
+	return sets
+}
+
+// NeedsEarlierSets reports whether a slice of the packet uses a parameter set that the packet lacks.
+func (p Packet) NeedsEarlierSets() bool {
+	p.IsKeyframe = true
+	return len(listGOPStarts(decoderState{}, []Packet{p})[0].neededKeys) > 0
+}
+
+// IsRedundantAfter reports whether FindChanges has the same result without the packet, if previous precedes it.
+func (p Packet) IsRedundantAfter(previous Packet) bool {
+	return !p.IsKeyframe && slices.EqualFunc(p.units, previous.units, func(a, b unit) bool {
+		return a.key == noKey && b.key == noKey && a.parent == b.parent
+	})
+}
+
 // SummarizePacket keeps no reference to payload, which can be incomplete.
 func (s *Stream) SummarizePacket(payload []byte, instant time.Duration, isKeyframe bool) Packet {
 	packet := Packet{Time: instant, IsKeyframe: isKeyframe}
 	for data := range h264.ListUnits(payload, h264.LengthSize) {
-		if key, parent := s.parseKeys(data); key != noKey {
-			packet.units = append(packet.units, unit{key: key, parent: parent, data: bytes.Clone(h264.TrimPadding(data))})
-		} else if parent != noKey {
-			packet.units = append(packet.units, unit{parent: parent})
-		}
+		s.addUnit(&packet, data)
 	}
 	return packet
+}
+
+func (s *Stream) addUnit(packet *Packet, data []byte) {
+	if key, parent := s.parseKeys(data); key != noKey {
+		packet.units = append(packet.units, unit{key: key, parent: parent, data: bytes.Clone(h264.TrimPadding(data))})
+	} else if parent != noKey {
+		packet.units = append(packet.units, unit{parent: parent})
+	}
 }
 
 // decoderState holds the parameter sets that a decoder knows.

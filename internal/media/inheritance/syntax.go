@@ -32,6 +32,8 @@ type Stream struct {
 	ConfiguredSets [][]byte
 
 	parseKeys func(data []byte) (key, parent setKey)
+	// marksKeyframe is set only by NewByteStream.
+	marksKeyframe func(data []byte) bool
 }
 
 // ParseStream returns nil unless configuration is a record of H.264 or HEVC with 4-byte NAL unit lengths. codec is ffmpeg's name.

@@ -24,6 +24,8 @@ type annexBSyntax struct {
 	encoderOptions string
 	// delimiter starts each access unit, and fillerHeader a unit of filler data.
 	delimiter, fillerHeader string
+	// delimiterTail is the rest of a delimiter that allows every slice type.
+	delimiterTail string
 	// setHeaders holds the first byte of each kind of parameter set.
 	setHeaders string
 }
@@ -31,10 +33,10 @@ type annexBSyntax struct {
 const startCode = "\x00\x00\x01"
 
 var annexBSyntaxes = map[string]annexBSyntax{
-	"h264": {"-c:v libx264 -preset veryfast -x264-params threads=1", startCode + "\x09", "\x0c", "\x67\x68"},
+	"h264": {"-c:v libx264 -preset veryfast -x264-params threads=1", startCode + "\x09", "\x0c", "\xf0", "\x67\x68"},
 	"hevc": {
 		"-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:frame-threads=1:info=0",
-		startCode + "\x46", "\x4c\x01", "\x40\x42\x44",
+		startCode + "\x46", "\x4c\x01", "\x01\x50", "\x40\x42\x44",
 	},
 }
 
@@ -44,6 +46,8 @@ type Splice struct {
 	// Codec is h264 or hevc. OtherParameters follow Parameters in the options of its encoder.
 	Codec, Parameters, OtherParameters string
 	GOPCount, Start, End, FillerBytes  int
+	// The first RepeatCount keyframes carry the parameter sets of the first encode too. It is at most Start.
+	RepeatCount int
 
 	sequentialPixels []byte
 }
@@ -78,8 +82,15 @@ func (s *Splice) Generate(t testing.TB, name string) []byte {
 	copy(first[start:], other[start:end])
 	filler := annexBSyntaxes[s.Codec].fillerHeader + strings.Repeat("\xff", s.FillerBytes/s.GOPCount/spliceGOPFrames) + "\x80"
 	var stream []byte
+	sets := map[int][]byte{0: firstSets, start: otherSets, end: firstSets}
+	for index := range s.RepeatCount {
+		sets[(index+1)*spliceGOPFrames] = firstSets
+	}
 	for index, accessUnit := range first {
-		stream = append(append(stream, map[int][]byte{0: firstSets, start: otherSets, end: firstSets}[index]...), accessUnit...)
+		if strings.HasSuffix(name, "ts") { // Without a delimiter, the muxer would repeat the first parameter sets.
+			stream = append(stream, annexBSyntaxes[s.Codec].delimiter+annexBSyntaxes[s.Codec].delimiterTail...)
+		}
+		stream = append(append(stream, sets[index]...), accessUnit...)
 		stream = append(stream, startCode+filler...)
 	}
 	streamPath, path := filepath.Join(t.TempDir(), "stream"), filepath.Join(t.TempDir(), name)

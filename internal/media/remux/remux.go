@@ -32,6 +32,8 @@ type Source struct {
 	Pages container.Pages
 	// IsCached tells NewPlan that the probe has just read every packet.
 	IsCached bool
+	// CheckKeyframe, if set, receives the first packet of a video segment, with its offset and media time.
+	CheckKeyframe func(packet []byte, offset int64, instant time.Duration) error
 	// packetBuffer, if set, receives the memory of the one call of readFrames.
 	packetBuffer *[]byte
 }

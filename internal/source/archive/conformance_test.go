@@ -54,13 +54,10 @@ func testRandomRanges(t *testing.T, f *fixture) {
 			count, err := opened.ReadAt(t.Context(), actual, offset)
 			require.Equal(t, expectedErr, err)
 			require.True(t, bytes.Equal(expected[:expectedCount], actual[:count]))
-			sparse := opened.NewSparseReader(t.Context())
-			if require.Equal(t, opened.IsEncrypted() && f.writer.Store.IsRemote(), sparse == nil); sparse != nil {
-				clear(actual)
-				count, err = sparse.ReadAt(actual, offset)
-				require.Equal(t, expectedErr, err)
-				require.True(t, bytes.Equal(expected[:expectedCount], actual[:count]))
-			}
+			clear(actual)
+			count, err = opened.NewSparseReader(t.Context()).ReadAt(actual, offset)
+			require.Equal(t, expectedErr, err)
+			require.True(t, bytes.Equal(expected[:expectedCount], actual[:count]))
 			require.LessOrEqual(t, getCatalog(opened).blocks.GetUsedBytes(), f.config.CacheBytes)
 		})
 	}

@@ -118,10 +118,24 @@ func (c *Chunk) authenticateGCM(ciphertext []byte) error {
 	return nil
 }
 
+func (c *Chunk) deriveAgePayloadKey() ([]byte, error) {
+	return hkdf.Key(sha256.New, c.Key, c.Nonce, "payload", chacha20poly1305.KeySize)
+}
+
+// buildAgeNonce returns an 11-byte big-endian unitIndex and a flag for the last unit.
+func (c *Chunk) buildAgeNonce(unitIndex int64) []byte {
+	nonce := make([]byte, chacha20poly1305.NonceSize)
+	binary.BigEndian.PutUint64(nonce[3:], uint64(unitIndex))
+	if unitIndex+1 == countAgeUnits(c.Size) {
+		nonce[11] = 1
+	}
+	return nonce
+}
+
 // decryptAgeUnits decrypts consecutive units of an age v1 payload in place.
 // journal/source-range-reads.md explains why age.DecryptReaderAt is not used.
 func (c *Chunk) decryptAgeUnits(ciphertext []byte, unitIndex int64) ([]byte, error) {
-	payloadKey, err := hkdf.Key(sha256.New, c.Key, c.Nonce, "payload", chacha20poly1305.KeySize)
+	payloadKey, err := c.deriveAgePayloadKey()
 	if err != nil {
 		return nil, err
 	}
@@ -130,18 +144,12 @@ func (c *Chunk) decryptAgeUnits(ciphertext []byte, unitIndex int64) ([]byte, err
 		return nil, err
 	}
 	plaintext := ciphertext[:0]
-	// The nonce is an 11-byte big-endian unit index and a flag for the last unit.
-	var nonce [chacha20poly1305.NonceSize]byte
 	for unit := range slices.Chunk(ciphertext, AgeUnitBytes+tagBytes) {
-		binary.BigEndian.PutUint64(nonce[3:], uint64(unitIndex))
-		if unitIndex++; unitIndex == countAgeUnits(c.Size) {
-			nonce[11] = 1
-		}
-		opened, err := aead.Open(unit[:0], nonce[:], unit, nil)
+		opened, err := aead.Open(unit[:0], c.buildAgeNonce(unitIndex), unit, nil)
 		if err != nil {
 			return nil, ErrAuthentication
 		}
-		plaintext = append(plaintext, opened...)
+		plaintext, unitIndex = append(plaintext, opened...), unitIndex+1
 	}
 	return plaintext, nil
 }

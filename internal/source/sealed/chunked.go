@@ -54,11 +54,6 @@ func (f ManifestFile) OpenTitle(
 // GetManifestBytes returns the size of the stored manifest.
 func (t *ChunkedTitle) GetManifestBytes() int64 { return t.manifestObject.Size }
 
-// HasGCMChunks reports whether a chunk has CipherGCM.
-func (t *ChunkedTitle) HasGCMChunks() bool {
-	return slices.ContainsFunc(t.chunks, func(chunk *Chunk) bool { return chunk.Cipher == CipherGCM })
-}
-
 // Size implements blockcache.Content.
 func (t *ChunkedTitle) Size() int64 { return t.endOffsets[len(t.endOffsets)-1] }
 

@@ -2,61 +2,163 @@ package executor
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
-	// fullProbeCause is the stored cause of a version that encoder.ErrNeedsFullProbe has superseded.
-	fullProbeCause = "needs a full probe"
-	// auditTimeout includes the wait for other audits.
-	auditTimeout = 30 * time.Minute
-	// maxAuditCount audits run at a time.
-	maxAuditCount = 1
+	auditRecordFormat = 1
+	// One worker audits a version in each auditLeaseInterval, apart from urgent audits. The wall clock
+	// only selects the index of the lease, so a jump causes at most a duplicate or a later audit.
+	auditLeaseInterval   = 30 * time.Second
+	auditLeaseIndexCount = 1 << 28
+	// A background audit sleeps auditIdleFactor times as long as it has worked, because it holds no slot.
+	auditIdleFactor = 5
+	// auditStallTimeout bounds the time between two reports of progress.
+	auditStallTimeout = 5 * time.Minute
 )
 
-func formatSupersessionCause(failure error) []byte {
-	if errors.Is(failure, encoder.ErrNeedsFullProbe) {
-		return []byte(fullProbeCause)
-	}
-	return []byte("encoder")
+var (
+	errAuditRecorded = errors.New("another worker has completed the audit")
+	errAuditStalled  = problem.Errorf(problem.SourceUnavailable, "the audit has made no progress for %s", auditStallTimeout)
+)
+
+// auditRecord is an object of segment.TrackAudit.
+type auditRecord struct {
+	Format int `json:"format"`
+	// Nonce distinguishes the leases of two workers.
+	Nonce string `json:"nonce,omitempty"`
 }
 
-// probeFile reads the whole source if an earlier generation of title has asked for that.
-func (e *Executor) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	if prober, isFullProber := e.config.Encoder.(encoder.FullProber); isFullProber {
-		// A purge removes the cause. This version is then superseded in the same way.
-		if needsFullProbe, err := e.guard.HasSupersessionCause(ctx, title, []byte(fullProbeCause)); err != nil {
-			return encoder.Probe{}, err
-		} else if needsFullProbe {
-			return prober.ProbeFully(ctx, title, file)
+func computeAuditLeaseIndex(instant time.Time) uint32 {
+	return 1 + uint32(uint64(instant.UnixNano()/int64(auditLeaseInterval))%auditLeaseIndexCount)
+}
+
+// auditTitle returns nil once the store records that an audit of title has passed. If one fails, it supersedes the version.
+func (e *Executor) auditTitle(title segment.TitleRef, run *auditRun, isAfterProbe bool) error {
+	task := Task{Title: title, Track: segment.TrackManifest}
+	err := e.useSource(e.publishContext, task, func(ctx context.Context, task Task, name string) error {
+		manifest, err := e.loadTaskManifest(ctx, task, name)
+		if err != nil {
+			return err
+		}
+		release, err := e.waitForAuditTurn(ctx, task, run, isAfterProbe)
+		if err != nil {
+			return err
+		}
+		defer release()
+		if err := e.scanSource(ctx, task, manifest, run); err != nil {
+			return err
+		}
+		_, err = e.publishAuditRecord(ctx, task, 0, auditRecord{})
+		return err
+	})
+	if errors.Is(err, errAuditRecorded) {
+		return nil
+	} else if err != nil && e.publishContext.Err() == nil {
+		slog.Warn("the audit of a title has failed", "title", title.ID, "error", err)
+	}
+	return err
+}
+
+// waitForAuditTurn returns when this worker has a permit and, unless the audit is urgent or isAfterProbe, the lease.
+func (e *Executor) waitForAuditTurn(ctx context.Context, task Task, run *auditRun, isAfterProbe bool) (release func(), _ error) {
+	for ; !run.isUrgent(); isAfterProbe = false {
+		if !isAfterProbe {
+			if err := e.checkAuditIsPending(ctx, task); err != nil {
+				return nil, err
+			}
+			_ = wait.Sleep(run.background, auditLeaseInterval) // The worker of the probe, or the holder of the lease, can be alive.
+		}
+		if e.audits.backgroundPermits.Acquire(run.background, 1) != nil {
+			break
+		}
+		hasTurn, err := isAfterProbe, e.checkAuditIsPending(ctx, task)
+		if err == nil && !hasTurn {
+			hasTurn, err = e.takeAuditLease(ctx, task, computeAuditLeaseIndex(time.Now()))
+		}
+		if err == nil && hasTurn {
+			return func() { e.audits.backgroundPermits.Release(1) }, nil
+		} else if e.audits.backgroundPermits.Release(1); err != nil {
+			return nil, err
 		}
 	}
-	return e.config.Encoder.Probe(ctx, title, file)
+	if err := e.checkAuditIsPending(ctx, task); err != nil {
+		return nil, err
+	}
+	return func() { e.audits.urgentPermits.Release(1) }, e.audits.urgentPermits.Acquire(ctx, 1)
 }
 
-// startAudit runs encoder.Probe.Audit in the background.
-func (e *Executor) startAudit(
-	title segment.TitleRef, manifest *segment.Manifest, audit func(context.Context, encoder.Job) error,
-) {
-	e.publishes.Go(func() {
-		ctx, cancel := context.WithTimeout(e.publishContext, auditTimeout)
-		defer cancel()
-		err := e.useSource(ctx, Task{Title: title, Track: segment.TrackManifest}, func(ctx context.Context, task Task, _ string) error {
-			if err := e.audits.Acquire(ctx, 1); err != nil {
+// checkAuditIsPending fails with errAuditRecorded if the version has passed an audit, and with problem.VersionGone
+// if it is superseded or purged. If a record is unreadable, it returns nil, because a duplicate audit is harmless.
+func (e *Executor) checkAuditIsPending(ctx context.Context, task Task) error {
+	var record auditRecord
+	data, err := e.readSharedObject(ctx, task.Title.Key(segment.TrackAudit, 0), task.file.IsEncrypted())
+	if err == nil && json.Unmarshal(data, &record) == nil && record.Format == auditRecordFormat {
+		return errAuditRecorded
+	}
+	_, err = e.readSharedObject(ctx, task.Title.Key(segment.TrackSuperseded, 0), false)
+	if err == nil || errors.Is(err, model.ErrRetired) {
+		return problem.Errorf(problem.VersionGone,
+			"version %s of title %q was superseded or purged: get the title again for its new URLs", task.Title.Version, task.Title.ID)
+	}
+	return ctx.Err()
+}
+
+func (e *Executor) takeAuditLease(ctx context.Context, task Task, index uint32) (isHolder bool, _ error) {
+	return e.publishAuditRecord(ctx, task, index, auditRecord{Nonce: rand.Text()})
+}
+
+func (e *Executor) publishAuditRecord(ctx context.Context, task Task, index uint32, record auditRecord) (isWinner bool, _ error) {
+	record.Format = auditRecordFormat
+	data, err := json.Marshal(record)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	return e.commitObject(ctx, task, task.Title.Key(segment.TrackAudit, index), data)
+}
+
+// scanSource runs encoder.Auditor.Audit, and meanwhile takes the lease of each next interval.
+func (e *Executor) scanSource(ctx context.Context, task Task, manifest *segment.Manifest, run *auditRun) error {
+	auditor, isAuditor := e.config.Encoder.(encoder.Auditor)
+	if !isAuditor {
+		return fmt.Errorf("encoder %T cannot audit title %s", e.config.Encoder, task.Title.ID)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(auditStallTimeout, func() { cancel(errAuditStalled) })
+	defer stallTimer.Stop()
+	leaseIndex, resumedAt := uint32(0), time.Now()
+	job := encoder.Job{Title: task.Title, Manifest: manifest, File: task.file, LoadIndexPage: e.newPageLoader(task, manifest)}
+	err := auditor.Audit(ctx, job, func(auditedUntil time.Duration) error {
+		run.updateState(func(state *auditState) { state.auditedUntil = max(state.auditedUntil, auditedUntil) })
+		stallTimer.Reset(auditStallTimeout)
+		idleTime := min(auditIdleFactor*time.Since(resumedAt), auditLeaseInterval/4)
+		if next := computeAuditLeaseIndex(time.Now().Add(auditLeaseInterval)); next != leaseIndex {
+			if err := e.checkAuditIsPending(ctx, task); err != nil {
 				return err
 			}
-			defer e.audits.Release(1)
-			loadPage := e.newPageLoader(task, manifest)
-			return audit(ctx, encoder.Job{Title: title, Manifest: manifest, File: task.file, LoadIndexPage: loadPage})
-		})
-		if err != nil && e.publishContext.Err() == nil {
-			slog.WarnContext(ctx, "the audit of a title has failed", "title", title.ID, "error", err)
+			leaseIndex = next
+			_, _ = e.takeAuditLease(ctx, task, next) // Without the lease, another worker only repeats the reads.
 		}
+		_ = wait.Sleep(run.background, idleTime)
+		resumedAt = time.Now()
+		return ctx.Err()
 	})
+	if err != nil && errors.Is(context.Cause(ctx), errAuditStalled) {
+		return errAuditStalled
+	}
+	return err
 }

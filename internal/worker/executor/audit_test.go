@@ -2,62 +2,135 @@ package executor
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
-	"github.com/dimora/playhead/internal/provenance"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
 )
 
-// markerStore holds the marker of generation 0, and fails with otherErr for all other keys.
-type markerStore struct {
-	provenance.Store
-	firstErr, otherErr error
+// auditStepCount steps of one second make an audit, and each covers a minute of the title.
+const auditStepCount = 20
+
+// auditingEncoder waits for the audit up to heldUntil in each encode, if that is set.
+type auditingEncoder struct {
+	fake.Encoder
+	auditCount *atomic.Int32
+	auditErr   error
+	heldUntil  time.Duration
 }
 
-func (s markerStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
-	if key != testTitle.Key(segment.TrackSuperseded, 0) {
-		return storeclient.Object{}, s.otherErr
-	} else if s.firstErr != nil {
-		return storeclient.Object{}, s.firstErr
+func (e auditingEncoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	probe, err := e.Encoder.Probe(ctx, title, file)
+	probe.NeedsAudit = true
+	return probe, err
+}
+
+func (e auditingEncoder) Encode(ctx context.Context, job encoder.Job, emit func(uint32, []byte) error) error {
+	if job.Audit.StartAudit(); e.heldUntil > 0 {
+		if err := job.Audit.WaitForAudit(ctx, e.heldUntil); err != nil {
+			return err
+		}
 	}
-	return storeclient.Object{Data: []byte(fullProbeCause)}, nil
+	return emit(0, []byte("segment"))
 }
 
-// fullProber returns a page only from a full probe.
-type fullProber struct{ fake.Encoder }
-
-func (fullProber) Probe(context.Context, segment.TitleRef, source.File) (encoder.Probe, error) {
-	return encoder.Probe{}, nil
+func (e auditingEncoder) Audit(ctx context.Context, _ encoder.Job, reportProgress func(time.Duration) error) error {
+	e.auditCount.Add(1)
+	for step := range time.Duration(auditStepCount) {
+		if err := wait.Sleep(ctx, time.Second); err != nil {
+			return err
+		} else if err := reportProgress((step + 1) * time.Minute); err != nil {
+			return err
+		}
+	}
+	return e.auditErr
 }
 
-func (fullProber) ProbeFully(context.Context, segment.TitleRef, source.File) (encoder.Probe, error) {
-	return encoder.Probe{IndexPages: [][]byte{nil}}, nil
+func newAuditingExecutor(store *restorableStore, auditor auditingEncoder) *Executor {
+	return New(Config{Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: auditor})
 }
 
-func TestProbeIsSampledOnlyIfNoGenerationAskedForAFullOne(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		store       markerStore
-		generation  uint32
-		isFull      bool
-		expectedErr error
-	}{
-		"previous generation": {markerStore{}, 1, true, nil},
-		"earlier generation":  {markerStore{otherErr: model.ErrNotFound}, 2, true, nil},
-		"purged generation":   {markerStore{firstErr: model.ErrRetired}, 1, false, nil},
-		"store outage":        {markerStore{firstErr: context.DeadlineExceeded}, 1, false, context.DeadlineExceeded},
+// probeAndKillWorker returns a store whose title has been probed, but not audited.
+func probeAndKillWorker(t *testing.T) *restorableStore {
+	store, auditor := newRestorableStore(), auditingEncoder{auditCount: &atomic.Int32{}}
+	executor := newAuditingExecutor(store, auditor)
+	require.NoError(t, executor.Probe(t.Context(), testTitle))
+	time.Sleep(time.Second)
+	executor.Close()
+	require.EqualValues(t, 1, auditor.auditCount.Load())
+	require.Empty(t, store.getText(t, segment.TrackAudit))
+	return store
+}
+
+func TestOneWorkerRepeatsTheAuditOfAKilledWorker(t *testing.T) {
+	for name, auditErr := range map[string]error{
+		"passed": nil, "change": encoder.ErrNeedsFullProbe,
+		"missing chunk": problem.Errorf(problem.SourceDamaged, "chunk 1 is missing"),
 	} {
-		executor := New(Config{Profile: testProfile, Store: testCase.store, Encoder: fullProber{}})
-		t.Cleanup(executor.Close)
-		title := segment.NewTitleRef(testTitle.ID, fake.Revision, testProfile, testCase.generation)
-		probe, err := executor.probeFile(t.Context(), title, nil)
-		require.ErrorIs(t, err, testCase.expectedErr, name)
-		require.Equal(t, testCase.isFull, probe.IndexPages != nil, name)
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, auditor := probeAndKillWorker(t), auditingEncoder{auditCount: &atomic.Int32{}, auditErr: auditErr}
+				for range 5 {
+					require.NoError(t, store.newWorker(t, auditor)(segment.Track720p))
+				}
+				time.Sleep(2*auditLeaseInterval + time.Second) // The killed worker has the lease of the second interval.
+				require.EqualValues(t, 1, auditor.auditCount.Load())
+				time.Sleep(time.Hour)
+				require.Equal(t, auditErr == nil, store.getText(t, segment.TrackAudit) != "")
+				require.Equal(t, name == "change", store.getText(t, segment.TrackSuperseded) == fullProbeCause)
+				require.Equal(t, name == "missing chunk", auditor.auditCount.Load() > 1)
+			})
+		})
 	}
+}
+
+func TestHeldJobWaitsOnlyForItsPartOfAnUnpacedAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, auditor := probeAndKillWorker(t), auditingEncoder{auditCount: &atomic.Int32{}, heldUntil: 3 * time.Minute}
+		startTime := time.Now()
+		require.NoError(t, store.newWorker(t, auditor)(segment.Track720p))
+		require.Equal(t, 3*time.Second, time.Since(startTime))
+		time.Sleep(auditStepCount * time.Second)
+		auditor.heldUntil = time.Hour
+		require.NoError(t, store.newWorker(t, auditor)(segment.Track720p))
+		require.EqualValues(t, 1, auditor.auditCount.Load(), "the record of the first audit suffices")
+	})
+}
+
+func TestHeldJobFailsWithItsAudit(t *testing.T) {
+	for expectedCode, auditErr := range map[problem.Code]error{
+		problem.VersionGone:   encoder.ErrNeedsFullProbe,
+		problem.SourceDamaged: problem.Errorf(problem.SourceDamaged, "chunk 1 is missing"),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store := probeAndKillWorker(t)
+			auditor := auditingEncoder{auditCount: &atomic.Int32{}, auditErr: auditErr, heldUntil: time.Hour}
+			require.Equal(t, expectedCode, problem.GetCode(store.newWorker(t, auditor)(segment.Track720p)))
+			require.Empty(t, store.getText(t, segment.Track720p))
+		})
+	}
+}
+
+func TestPendingAuditsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newRestorableStore()
+		executor := newAuditingExecutor(store, auditingEncoder{auditCount: &atomic.Int32{}})
+		defer executor.Close()
+		for number := range maxPendingAuditCount + 10 {
+			title := segment.NewTitleRef(fmt.Sprint("synthetic-", number+1), fake.Revision, testProfile, 0)
+			require.NoError(t, executor.Probe(t.Context(), title))
+		}
+		synctest.Wait()
+		require.Len(t, executor.audits.pending, maxPendingAuditCount)
+	})
 }

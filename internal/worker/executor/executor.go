@@ -101,7 +101,7 @@ type Executor struct {
 	indexPages *otter.Cache[cacheKey, []byte]
 
 	remuxBudget     *semaphore.Weighted
-	audits          *semaphore.Weighted
+	audits          *auditRegistry
 	publishQueue    *semaphore.Weighted
 	publishes       sync.WaitGroup
 	publishContext  context.Context
@@ -115,7 +115,7 @@ func New(config Config) *Executor {
 		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
 		remuxBudget:    semaphore.NewWeighted(scaleBudget(remuxBytes, config.MemoryLimit)),
 		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
-		publishContext: publishContext, cancelPublishes: cancel, audits: semaphore.NewWeighted(maxAuditCount),
+		publishContext: publishContext, cancelPublishes: cancel, audits: newAuditRegistry(),
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),
@@ -177,7 +177,7 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 	return encoder.Job{
 		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
-		NextParts: task.NextParts, LoadIndexPage: e.newPageLoader(task, manifest),
+		NextParts: task.NextParts, LoadIndexPage: e.newPageLoader(task, manifest), Audit: auditControl{e, task.Title, task.monitor},
 	}, nil
 }
 

@@ -47,10 +47,15 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return err
 	}
 	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
-	if err = e.publishProbe(ctx, task, probe); err == nil && probe.Audit != nil {
-		e.startAudit(task.Title, probe.Manifest, probe.Audit)
+	if onPublished := task.OnPublished; probe.NeedsAudit {
+		task.OnPublished = func(index uint32, err error) {
+			if err == nil {
+				e.findOrStartAudit(task.Title, 0, true)
+			}
+			onPublished(index, err)
+		}
 	}
-	return err
+	return e.publishProbe(ctx, task, probe)
 }
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {

@@ -1,0 +1,154 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// isCheckDue spaces the checks of a growing list geometrically, because each one examines all of it.
+func isCheckDue(count, checkedCount int) bool { return count > checkedCount+checkedCount/8 }
+
+// needsBackgroundAudit is false for a transport stream, which is audited once a job reads a keyframe without sets.
+func (d *titleData) needsBackgroundAudit() bool {
+	if d.Passages != nil {
+		return slices.ContainsFunc(d.Passages, func(current passage) bool { return current.Data.needsBackgroundAudit() })
+	}
+	return d.Description.Video != nil && d.Description.Video.AwaitsAudit && d.Description.Format != media.FormatMPEGTS
+}
+
+// startAudit lets a job restart the audit of a worker that has died.
+func (d *titleData) startAudit(job encoder.Job) {
+	if job.Audit != nil && d.needsBackgroundAudit() {
+		job.Audit.StartAudit()
+	}
+}
+
+// Audit implements encoder.Auditor.
+func (e *Encoder) Audit(ctx context.Context, job encoder.Job, reportProgress func(auditedUntil time.Duration) error) error {
+	ctx = process.MarkConfidential(source.MarkSingleUse(ctx), job.File.IsEncrypted())
+	err := e.runDiagnosed(ctx, func() error { return e.auditPassages(ctx, job, reportProgress) })
+	if errors.Is(err, mpeg.ErrProgramChanged) {
+		return fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, err)
+	} else if isDecodingFailure(err) {
+		// A job that waits for the audit would answer a wrapped decoding failure with another input.
+		return problem.Errorf(problem.SourceDamaged, "the video cannot be searched for parameter sets: %s", err.Error())
+	}
+	return err
+}
+
+func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProgress func(time.Duration) error) error {
+	data, err := decodeTitleData(job.Manifest)
+	if err != nil {
+		return err
+	}
+	sparseSource := cmp.Or(job.File.NewSparseReader(ctx), source.NewReader(ctx, job.File))
+	if data.Passages == nil {
+		return e.auditPassage(ctx, job, data, sparseSource, reportProgress)
+	}
+	for _, current := range data.Passages {
+		passageSource := source.NewReader(ctx, &passageFile{File: sparseFile{job.File, sparseSource}, ranges: current.Ranges})
+		if err := e.auditPassage(ctx, current.buildJob(job), current.Data, passageSource, reportProgress); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sparseFile reads through a result of source.File.NewSparseReader.
+type sparseFile struct {
+	source.File
+	reader io.ReaderAt
+}
+
+func (f sparseFile) ReadAt(_ context.Context, buffer []byte, offset int64) (int, error) {
+	return f.reader.ReadAt(buffer, offset)
+}
+
+// auditPassage is Audit for one passage of a joined source, or for the whole of another.
+func (e *Encoder) auditPassage(
+	ctx context.Context, job encoder.Job, data titleData, sparseSource *io.SectionReader, reportProgress func(time.Duration) error,
+) error {
+	description := data.Description
+	if description.Video == nil || !description.Video.AwaitsAudit {
+		return nil
+	}
+	reader := newTitleReader(ctx, job, data, e.logger)
+	if search := reader.newParameterSearch(container.NewReader(reader.source)); search != nil {
+		pages, err := reader.loadExtentPages()
+		if err != nil {
+			return err
+		} else if extents := search.listHeadExtents(pages, job.File.Size()); len(extents) > 0 {
+			return auditHeads(newHeadScan(ctx, search, job.File, sparseSource, extents), reportProgress)
+		}
+	}
+	scanner := probe.Scanner{Runner: e.runner, Source: reader.source, Description: description}
+	hasChange, err := scanUnindexedSets(ctx, scanner, func(scannedDuration time.Duration) error {
+		return reportProgress(description.Video.Start - description.Origin + scannedDuration)
+	})
+	if hasChange {
+		return fmt.Errorf("%w: a keyframe inherits parameter sets", encoder.ErrNeedsFullProbe)
+	}
+	return err
+}
+
+// loadExtentPages returns the index pages, without those that container.Index.ListExtents does not read for the video.
+func (r *titleReader) loadExtentPages() (pages container.Pages, err error) {
+	var first, count int
+	if r.data.Matroska == nil {
+		track := r.data.MP4[r.data.Description.Video.Index]
+		first, count = int(track.HeaderPage)+1, len(track.PageStarts)
+	} else if page := r.data.Matroska.CuePage; page != nil {
+		first, count = int(*page), 1
+	}
+	pages = make(container.Pages, first+count)
+	for number := first; number < len(pages) && err == nil; number++ {
+		pages[number], err = r.loadPage(uint32(number))
+	}
+	return pages, err
+}
+
+// auditHeads continues past a missing or damaged chunk, because a change after it must supersede the version too.
+func auditHeads(scan *headScan, reportProgress func(time.Duration) error) error {
+	var checkedCount int
+	var auditedUntil time.Duration
+	checkHeads := func() error {
+		changes, err := scan.findChanges(scan.search.video.InheritedSets)
+		if err == nil {
+			err = scan.search.checkChanges(changes)
+		}
+		if checkedCount = len(scan.heads); err == nil && scan.countReadHeads() > 0 {
+			// The margin covers the rounding of a timestamp.
+			auditedUntil = scan.extents[scan.countReadHeads()-1].Start - scan.search.data.Description.Origin + time.Millisecond
+		}
+		return err
+	}
+	err := scan.scanExtents(func() error {
+		if isCheckDue(len(scan.heads), checkedCount) {
+			if err := checkHeads(); err != nil {
+				return err
+			}
+		}
+		return reportProgress(auditedUntil)
+	})
+	if err != nil {
+		return err
+	} else if err := checkHeads(); err != nil || scan.countReadHeads() == len(scan.heads) {
+		return err
+	}
+	return cmp.Or(reportProgress(auditedUntil),
+		fmt.Errorf("the parameter sets after %s are unknown: %w", auditedUntil.Round(time.Second), scan.file.getFirstError()))
+}

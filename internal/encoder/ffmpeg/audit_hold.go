@@ -1,0 +1,80 @@
+package ffmpeg
+
+import (
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/inheritance"
+	"github.com/dimora/playhead/internal/problem"
+)
+
+// seekHold makes a seek wait for the audit of the packets before it, if the video has parameter sets in its packets, but
+// the keyframe at the seek has none. Other seeks do not wait: see journal/bug-inherited-parameter-sets.md.
+type seekHold struct {
+	// waitForAudit takes a media time. It is nil for a job that stores nothing.
+	waitForAudit func(instant time.Duration) error
+	// hasReadDependentKeyframe is set by the view that watchKeyframes returns.
+	hasReadDependentKeyframe atomic.Bool
+	// seekTime is the media time at which the latest input of the video starts.
+	seekTime atomic.Int64
+}
+
+// watchKeyframes returns a view of content that sets hasReadDependentKeyframe, if that is a transport stream.
+func (h *seekHold) watchKeyframes(content *io.SectionReader, description *media.Description) *io.SectionReader {
+	video := description.Video
+	if h.waitForAudit == nil || video == nil || !video.AwaitsAudit || description.Format != media.FormatMPEGTS {
+		return content
+	}
+	stream := inheritance.NewByteStream(video.Codec)
+	return mpeg.WatchPacketHeads(content, video.ID, func(head []byte) {
+		if packet := stream.SummarizeByteStream(head); packet.IsKeyframe && packet.NeedsEarlierSets() {
+			h.hasReadDependentKeyframe.Store(true)
+		}
+	})
+}
+
+// holdOutput precedes each output that ffmpeg has decoded from the view of watchKeyframes.
+func (h *seekHold) holdOutput() error {
+	if !h.hasReadDependentKeyframe.Load() {
+		return nil
+	}
+	return h.holdSeek(time.Duration(h.seekTime.Load()))
+}
+
+func (h *seekHold) holdSeek(instant time.Duration) error {
+	if h.waitForAudit == nil || instant <= 0 {
+		return nil
+	}
+	return h.waitForAudit(instant)
+}
+
+// holdUnindexedSeek precedes each encode of the video from the timestamp start on.
+func (r *titleReader) holdUnindexedSeek(start time.Duration) error {
+	video, instant := r.data.Description.Video, start-r.data.Description.Origin
+	r.hold.seekTime.Store(int64(instant))
+	if r.data.getIndex().HasStream(video.Index) || !video.AwaitsAudit || !video.HasInBandSets {
+		return nil
+	}
+	return r.hold.holdSeek(instant)
+}
+
+// holdIndexedSeek precedes the use of a keyframe, which has the media time instant and lies at offset of the source.
+func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offset int64, instant time.Duration) error {
+	video, unread := r.data.Description.Video, r.data.UnreadRanges
+	followsUnreadRange := len(unread) > 0 && unread[0].Start < offset
+	if !video.HasInBandSets || !video.AwaitsAudit && !followsUnreadRange {
+		return nil
+	}
+	switch payload, err := readKeyframe(); {
+	case err != nil || !inheritance.NewByteStream(video.Codec).SummarizePacket(payload, instant, true).NeedsEarlierSets():
+		return ignoreDamage(err) // The decoder reports it.
+	case followsUnreadRange:
+		return problem.Errorf(problem.SourceDamaged, "the keyframe at %s takes its parameter sets from earlier packets, "+
+			"but the chunk at offset %d is missing or damaged", instant.Round(time.Millisecond), unread[0].Start)
+	default:
+		return r.hold.holdSeek(instant)
+	}
+}

@@ -1,0 +1,149 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// A worker keeps maxPendingAuditCount audits, and as many more for jobs that wait. A later job starts one that it drops.
+	maxPendingAuditCount = 256
+	// Of those, maxBackgroundAuditCount and maxUrgentAuditCount read their sources at a time.
+	maxBackgroundAuditCount, maxUrgentAuditCount = 1, 4
+	// A failed audit is repeated after auditRetryDelay, or after urgentAuditRetryDelay for a job that waits.
+	auditRetryDelay, urgentAuditRetryDelay = 5 * time.Minute, 2 * time.Second
+	maxEndedAuditCount                     = 50_000
+)
+
+var errTooManyAudits = problem.Errorf(problem.Busy, "the worker has %d pending audits of titles", 2*maxPendingAuditCount)
+
+// auditRun is one attempt of this worker to have a title version audited.
+type auditRun struct {
+	// background is done once a job waits for the audit, which is urgent from then on.
+	background context.Context
+	makeUrgent context.CancelFunc
+
+	mutex sync.Mutex
+	state auditState
+}
+
+type auditState struct {
+	auditedUntil time.Duration
+	// endedAt is zero while the audit is pending.
+	endedAt time.Time
+	err     error
+	// changed is closed when another state replaces this one.
+	changed chan struct{}
+}
+
+// coversInstant reports whether a seek to the media time instant needs no further audit.
+func (s auditState) coversInstant(instant time.Duration) bool {
+	return instant <= s.auditedUntil || !s.endedAt.IsZero() && s.err == nil
+}
+
+func (r *auditRun) isUrgent() bool { return r.background.Err() != nil }
+
+func (r *auditRun) getState() auditState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state
+}
+
+func (r *auditRun) updateState(update func(*auditState)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.state)
+	close(r.state.changed)
+	r.state.changed = make(chan struct{})
+}
+
+// auditRegistry holds the audits of a worker by the key of their record.
+type auditRegistry struct {
+	backgroundPermits, urgentPermits *semaphore.Weighted
+
+	mutex   sync.Mutex
+	pending map[cacheKey]*auditRun
+	ended   *otter.Cache[cacheKey, *auditRun]
+}
+
+func newAuditRegistry() *auditRegistry {
+	return &auditRegistry{
+		backgroundPermits: semaphore.NewWeighted(maxBackgroundAuditCount), urgentPermits: semaphore.NewWeighted(maxUrgentAuditCount),
+		pending: map[cacheKey]*auditRun{}, ended: otter.Must(&otter.Options[cacheKey, *auditRun]{MaximumSize: maxEndedAuditCount}),
+	}
+}
+
+// findOrStartAudit returns nil if the worker has too many audits. instant is the media time that a job waits for, or 0.
+// A new audit takes no lease and waits for no other worker if isAfterProbe.
+func (e *Executor) findOrStartAudit(title segment.TitleRef, instant time.Duration, isAfterProbe bool) *auditRun {
+	registry, key := e.audits, e.newEpochKey(title.Key(segment.TrackAudit, 0))
+	maxCount, retryDelay := maxPendingAuditCount, auditRetryDelay
+	if instant > 0 {
+		maxCount, retryDelay = 2*maxPendingAuditCount, urgentAuditRetryDelay
+	}
+	registry.mutex.Lock()
+	defer registry.mutex.Unlock()
+	if run := registry.pending[key]; run != nil {
+		return run
+	} else if run, hasEnded := registry.ended.GetIfPresent(key); hasEnded {
+		state := run.getState()
+		if state.err == nil || instant > 0 && state.coversInstant(instant) || time.Since(state.endedAt) < retryDelay {
+			return run
+		}
+	}
+	if len(registry.pending) >= maxCount {
+		return nil
+	}
+	run := &auditRun{state: auditState{changed: make(chan struct{})}}
+	run.background, run.makeUrgent = context.WithCancel(e.publishContext)
+	registry.pending[key] = run
+	e.publishes.Go(func() {
+		defer run.makeUrgent()
+		err := e.auditTitle(title, run, isAfterProbe)
+		registry.mutex.Lock()
+		defer registry.mutex.Unlock()
+		run.updateState(func(state *auditState) { state.endedAt, state.err = time.Now(), err })
+		registry.ended.Set(key, run)
+		delete(registry.pending, key)
+	})
+	return run
+}
+
+// auditControl implements encoder.AuditControl.
+type auditControl struct {
+	executor *Executor
+	title    segment.TitleRef
+	monitor  *inputMonitor
+}
+
+func (c auditControl) StartAudit() { c.executor.findOrStartAudit(c.title, 0, false) }
+
+func (c auditControl) WaitForAudit(ctx context.Context, instant time.Duration) error {
+	run := c.executor.findOrStartAudit(c.title, instant, false)
+	if run == nil {
+		return errTooManyAudits
+	}
+	c.monitor.addReads(1)
+	defer c.monitor.addReads(-1)
+	for {
+		state := run.getState()
+		if state.coversInstant(instant) {
+			return nil
+		} else if state.err != nil {
+			return state.err
+		}
+		run.makeUrgent()
+		select {
+		case <-state.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
