@@ -215,3 +215,29 @@ func TestVideoContinuesWhereTheAudioIsReplacedWithinAGOP(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinedMPEGRecordingsKeepTheAudioAfterTheirVideo(t *testing.T) {
+	t.Parallel()
+	const partSeconds = 20
+	for name, test := range map[string]struct{ extension, selection, options string }{
+		"reordered slides":   {"ts", `not(mod(n\,100))*lt(n\,300)`, h264Options + "-c:a aac"},
+		"still end":          {"ts", `lt(n\,200)`, h264Options + "-c:a mp2"},
+		"still image":        {"ts", `not(n)`, h264Options + "-c:a aac"},
+		"program stream":     {"vob", `lt(n\,200),noise=alls=30:allf=t`, "-q:v 2 -c:a mp2"},
+		"large, a still end": {"ts", `lt(n\,200)`, h264Options + "-c:a aac -muxrate 15M"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := test.options + " -fps_mode vfr -vf select=" + test.selection
+			title := probeTitle(t, slices.Concat(recordingPart{0, partSeconds, options}.generateSource(t, test.extension),
+				recordingPart{partSeconds, partSeconds, options}.generateSource(t, test.extension)))
+			require.InDelta(t, 2*partSeconds, title.Manifest.Duration.Seconds(), 0.5)
+			for _, index := range []uint32{2, 8, 11, 18} {
+				samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, index))
+				require.InDelta(t, 2*index+1, measureToneTime(samples), 0.5, "tone of segment %d", index)
+			}
+			require.Less(t, slices.Max(title.decodeSegment(t, 9)), 25*partSeconds)
+			require.GreaterOrEqual(t, slices.Min(title.decodeSegment(t, 11)), 25*partSeconds)
+		})
+	}
+}

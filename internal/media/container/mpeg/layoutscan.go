@@ -26,7 +26,7 @@ func ScanLayout(source *io.SectionReader, description *media.Description) (layou
 			s.ignoredIDs = append(s.ignoredIDs, stream.ID)
 		}
 	}
-	bounds, err := s.findSpans()
+	bounds, err := s.findSpans(description.Audio)
 	if len(bounds) == 0 || err != nil {
 		return layout, nil, err
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/media"
 )
 
 const (
@@ -37,12 +39,14 @@ var pictureStartCode = []byte{0, 0, 1, 0}
 
 // search finds the discontinuities of one reference stream.
 type search struct {
-	source         *io.SectionReader
-	isTransport    bool
-	referenceID    int64
-	ticksPerByte   float64
-	bisectionCount int
-	spans          []Span
+	source      *io.SectionReader
+	isTransport bool
+	referenceID int64
+	// findsOnlyRestarts means that the reference is audio beside sparse video, so a forward jump can be a gap.
+	findsOnlyRestarts bool
+	ticksPerByte      float64
+	bisectionCount    int
+	spans             []Span
 	// ignoredIDs holds the streams that are neither video nor audio. Teletext, for one, can have another clock.
 	ignoredIDs []int64
 
@@ -53,13 +57,29 @@ type search struct {
 
 // findSpans sets spans, and returns evenly spaced headers of the reference stream. A small source
 // is scanned. In a larger one, ranges whose duration does not fit their size are bisected.
-func (s *search) findSpans() (bounds []header, err error) {
+func (s *search) findSpans(audio []*media.Audio) (bounds []header, err error) {
 	_, headers, err := s.readHeaders(0, scanBytes)
 	if len(headers) == 0 {
 		return nil, err
 	}
 	first := headers[max(slices.IndexFunc(headers, header.isVideo), 0)]
 	s.referenceID, s.spans = first.id, []Span{{Shift: firstDecodeTime - first.getDecodeTime()}}
+	bounds, err = s.findJumps()
+	if len(bounds) > intervalCount || !first.isVideo() || len(audio) == 0 || err != nil {
+		return bounds, err
+	}
+	// Video that some samples lack can hide a restart of the clock: the frames of two stills have the same time.
+	videoSpans := s.spans
+	s.referenceID, s.findsOnlyRestarts, s.spans, s.bisectionCount = audio[0].ID, true, videoSpans[:1:1], 0
+	if audioBounds, err := s.findJumps(); len(s.spans) > len(videoSpans) || err != nil {
+		return audioBounds, err
+	}
+	s.spans = videoSpans
+	return bounds, nil
+}
+
+// findJumps is findSpans for the stream with referenceID.
+func (s *search) findJumps() (bounds []header, err error) {
 	if bounds, err = s.sampleHeaders(); len(bounds) < 2 || err != nil {
 		return bounds, err
 	}
@@ -182,13 +202,16 @@ func (s *search) scanRange(low, high header) error {
 		before, after := references[index-1], references[index]
 		// A packet of a program stream can hold several MPEG-2 pictures.
 		frameCount := int64(max(bytes.Count(data[before.offset-start:after.offset-start], pictureStartCode), 1))
+		if s.findsOnlyRestarts {
+			frameCount = 1
+		}
 		distance := measureDistance(before, after)
 		isInsideJump := func(h header) bool {
 			return min(measureDistance(before, h), measureDistance(h, after)) > maxInterleaveTicks
 		}
 		if distance >= -maxBackwardJump && distance <= maxForwardJump {
 			frameDuration = max(distance/frameCount, 1)
-		} else if after.offset > low.offset && !slices.ContainsFunc(all, isInsideJump) {
+		} else if after.offset > low.offset && (distance < 0 || !s.findsOnlyRestarts) && !slices.ContainsFunc(all, isInsideJump) {
 			span := Span{Offset: after.offset, Shift: s.spans[len(s.spans)-1].Shift + frameCount*frameDuration - distance}
 			if distance > 0 {
 				if isPause, err := s.isPause(before, after); err != nil {
@@ -197,18 +220,11 @@ func (s *search) scanRange(low, high header) error {
 					continue
 				}
 				span.Threshold = new(before.getDecodeTime() + distance/2)
-			} else {
-				span.Offset = findFirstAfterJump(all, before, after).offset
+			} else if err := s.placeRestart(&span, all, before, after, frameDuration); err != nil {
+				return err
 			}
 			s.spans = append(s.spans, span)
 		}
 	}
 	return err
-}
-
-// findFirstAfterJump returns the first header of any stream that follows before and is closer in time to after.
-func findFirstAfterJump(all []header, before, after header) header {
-	return all[slices.IndexFunc(all, func(h header) bool {
-		return h.offset > before.offset && measureDistance(before, h) <= measureDistance(before, after)/2
-	})]
 }
