@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -595,4 +596,21 @@ func TestOnboardAcceptsAnotherSpellingOfTheArchiveAsManifests(t *testing.T) {
 	f.runCommand(onboardCommandPrefix + "--aes-keys aes")
 	f.runCommand(onboardCommandPrefix + "--aes-keys aes --force --manifests ./archive/")
 	f.requireTitle("film.playhead", "key", "first")
+}
+
+func TestNewChunksGetTheModeOfTheReplacedManifest(t *testing.T) {
+	t.Parallel()
+	f := newCommandFixture(t)
+	f.createDirectory("archive")
+	f.runCommand("seal -i key first archive/talk.playhead")
+	require.NoError(t, os.Chmod(f.getPath("archive/talk.playhead"), 0o604))
+	f.runCommand("seal -i key --force second archive/talk.playhead")
+	paths, err := filepath.Glob(f.getPath("archive/talk/*.age"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.EqualValues(t, 0o604, info.Mode().Perm(), path)
+	}
 }

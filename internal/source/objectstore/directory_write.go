@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -30,8 +31,21 @@ func formatTemporaryPrefix(baseName string) string {
 	return fmt.Sprintf(".tmp-%.8x-", sha256.Sum256([]byte(baseName)))
 }
 
+// PutPart is Store.Put for a part of the object wholeName. In a directory of
+// OpenStrict, the part gets the owner, mode and ACL of that object, if it exists.
+func PutPart(ctx context.Context, store Store, name, wholeName string, content []byte) error {
+	if directory, isDirectory := store.(*directoryStore); isDirectory {
+		return directory.putFile(ctx, name, wholeName, bytes.NewReader(content))
+	}
+	return store.Put(ctx, name, bytes.NewReader(content), int64(len(content)))
+}
+
 func (s *directoryStore) Put(ctx context.Context, name string, content io.Reader, _ int64) error {
-	return s.writeFile(name, content, func(root sourceRoot, temporaryName string) error {
+	return s.putFile(ctx, name, name, content)
+}
+
+func (s *directoryStore) putFile(ctx context.Context, name, accessName string, content io.Reader) error {
+	return s.writeFile(name, accessName, content, func(root sourceRoot, temporaryName string) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -45,7 +59,7 @@ func (s *directoryStore) Replace(ctx context.Context, replaced Object, content i
 	if target, err := s.resolveLinks(name); err == nil {
 		name = target
 	}
-	return s.writeFile(name, content, func(root sourceRoot, temporaryName string) error {
+	return s.writeFile(name, name, content, func(root sourceRoot, temporaryName string) error {
 		directory, err := root.OpenRoot(path.Dir(name))
 		if err != nil {
 			return err
@@ -63,9 +77,9 @@ func (s *directoryStore) Replace(ctx context.Context, replaced Object, content i
 	})
 }
 
-// writeFile stores content in a temporary file, which install renames to name.
+// writeFile stores content in a temporary file, which install renames to name. It copies the access rights of accessName.
 func (s *directoryStore) writeFile(
-	name string, content io.Reader, install func(root sourceRoot, temporaryName string) error,
+	name, accessName string, content io.Reader, install func(root sourceRoot, temporaryName string) error,
 ) error {
 	root, err := s.openRoot()
 	if err != nil {
@@ -86,7 +100,7 @@ func (s *directoryStore) writeFile(
 			_ = root.syncParent(temporaryName) // Otherwise a power loss could restore the file of a failed Put.
 		}
 	}()
-	if replaced, openErr := root.openRegularFile(name); openErr == nil {
+	if replaced, openErr := root.openRegularFile(accessName); openErr == nil {
 		err = errors.Join(filereplace.CopyAccess(file, replaced), replaced.Close())
 	}
 	if err == nil {

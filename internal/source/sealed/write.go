@@ -106,7 +106,7 @@ func (w Writer) writeChunk(ctx context.Context, manifestName string, chunk *Chun
 	chunk.Size, chunk.StoredSize = int64(len(plaintext)), int64(len(stored))
 	chunk.Nonce = slices.Clone(stored[chunk.computeHeaderBytes()-ageNonceBytes:][:ageNonceBytes])
 	chunk.Tag = slices.Clone(stored[len(stored)-tagBytes:])
-	return w.Store.Put(ctx, resolveChunkName(manifestName, chunk.Name), bytes.NewReader(stored), chunk.StoredSize)
+	return objectstore.PutPart(ctx, w.Store, resolveChunkName(manifestName, chunk.Name), manifestName, stored)
 }
 
 // WriteManifest stores the manifest of chunks that are already stored.
