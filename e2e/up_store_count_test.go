@@ -59,3 +59,13 @@ func TestUpServesAfterAGrowthThatLacksSpace(t *testing.T) {
 	require.Equal(t, expected.Data, fetchSyntheticSegment(t, cluster, 0).Data)
 	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "synthetic-1")
 }
+
+func TestUpIgnoresTheAddressesInASharedConfigFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "playhead.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("stores: [127.0.0.1:1]\nschedulers: 127.0.0.1:2\nup:\n  stores: 1\n"), 0o600))
+	cluster := startCluster(t, buildFakeArguments("--config", path)...)
+	require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", cluster.DataDirectory), "of 1 node")
+	require.NoError(t, os.WriteFile(path, []byte("up:\n  stores: [127.0.0.1:1]\n"), 0o600))
+	requireStartFailure(t, "expected one int value", t.TempDir(), buildFakeArguments("--config", path)...)
+}

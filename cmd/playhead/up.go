@@ -65,6 +65,8 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 		"number of store nodes; a data directory remembers it, and can grow")
 	flags.IntVar(&options.workers, "workers", 0, "number of workers (default: 1, or 2 with the fake encoder)")
 	flags.IntVar(&options.slots, "worker-slots", 0, "concurrent encodes on each worker (default: cores / workers)")
+	cli.MarkCount(flags, "schedulers")
+	cli.MarkCount(flags, "stores")
 	for _, role := range roles {
 		options.roleFlags[role.Name()] = adoptRoleFlags(flags, role)
 	}

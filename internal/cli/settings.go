@@ -18,7 +18,7 @@ import (
 // EnvironmentPrefix starts the name of every variable that sets a flag.
 const EnvironmentPrefix = "PLAYHEAD_"
 
-const alternativeAnnotation = "alternative"
+const alternativeAnnotation, countAnnotation = "alternative", "count"
 
 // AddSettingSources lets every flag below root also come from the environment or
 // from a YAML file named by --config. The command line takes precedence, then
@@ -47,6 +47,21 @@ func AddSettingSources(root *cobra.Command) {
 // If a source of higher precedence sets alternative, preferred stays unset. The command line cannot set both.
 func MarkAlternative(flags *pflag.FlagSet, alternative, preferred string) {
 	_ = flags.SetAnnotation(preferred, alternativeAnnotation, []string{alternative}) // It fails only for an unknown flag.
+}
+
+// MarkCount marks a number of nodes whose flag name other commands use for
+// the nodes' addresses. It ignores addresses in the environment and at the top level of the file.
+func MarkCount(flags *pflag.FlagSet, name string) {
+	_ = flags.SetAnnotation(name, countAnnotation, nil) // It fails only for an unknown flag.
+}
+
+// isForOtherCommands reports whether flag is one of MarkCount, and value holds HOST:PORT addresses.
+func isForOtherCommands(flag *pflag.Flag, value yaml.Node) bool {
+	if value.Alias != nil {
+		value = *value.Alias
+	}
+	_, isCount := flag.Annotations[countAnnotation]
+	return isCount && (value.Kind == yaml.SequenceNode || strings.Contains(value.Value, ":"))
 }
 
 // resolveAlternatives runs after each source. It marks a flag whose alternative is set as changed, so later sources skip it.
@@ -82,7 +97,7 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		if value := os.Getenv(name); value != "" && !flag.Changed && !isForOtherCommands(flag, yaml.Node{Value: value}) {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", name, err))
 			}
@@ -141,7 +156,8 @@ func applySection(running, owner *cobra.Command, section map[string]yaml.Node) e
 		if !hasFlag(owner, name) {
 			return fmt.Errorf("line %d: key %q is not a flag or subcommand of %q", value.Line, key, owner.CommandPath())
 		}
-		if flag := running.Flags().Lookup(name); isActive && flag != nil && !flag.Changed {
+		flag := running.Flags().Lookup(name)
+		if isActive && flag != nil && !flag.Changed && (owner == running || !isForOtherCommands(flag, value)) {
 			if err := setFlag(running.Flags(), flag, &value); err != nil {
 				return fmt.Errorf("line %d: key %q: %w", value.Line, key, err)
 			}
