@@ -26,16 +26,21 @@ type DiskForecast struct {
 
 type diskHistory struct {
 	previous client.StoreMember
-	// publishedBytes is the total growth that is attributed to new segments.
-	publishedBytes int64
-	// samples holds its recent values, oldest first.
+	latest   diskSample
+	// samples holds recent values of latest, oldest first.
 	samples []diskSample
 }
 
 type diskSample struct {
-	takenAt        time.Time
+	takenAt time.Time
+	// publishedBytes is the total growth that is attributed to new segments.
 	publishedBytes int64
+	// lostBytes is the total fall of the capacity meanwhile, which other members on the same file system cause.
+	lostBytes int64
 }
+
+// diskRates are the changes of a diskSample per second.
+type diskRates struct{ published, lost float64 }
 
 // AddSamples records the use of the members of store, and returns StoreStatus.SecondsUntilFull.
 func (f *DiskForecast) AddSamples(now time.Time, store client.StoreStatus) (secondsUntilFull *float64) {
@@ -49,20 +54,19 @@ func (f *DiskForecast) AddSamples(now time.Time, store client.StoreStatus) (seco
 		newSegmentRatio = float64(store.SegmentCount-f.segmentCount) / float64(max(store.SegmentCount, 1))
 		f.segmentCount, f.segmentCountChangedAt = store.SegmentCount, now
 	}
-	for _, member := range store.Members {
-		history := f.historiesByID[member.ID]
-		if member.DiskTotalBytes == 0 || hasWritableColdTier(&store) {
-			delete(f.historiesByID, member.ID)
-			continue
-		}
-		if history == nil {
-			history = &diskHistory{}
-			f.historiesByID[member.ID] = history
-		} else if now.Sub(f.segmentCountChangedAt) <= reportLag {
-			history.addGrowth(member, newSegmentRatio)
-		}
-		history.previous = member
-		if bytesPerSecond := history.sampleRate(now); bytesPerSecond > 0 {
+	if hasWritableColdTier(&store) {
+		clear(f.historiesByID)
+		return nil
+	}
+	rates, totalRate := make([]diskRates, len(store.Members)), 0.0
+	for index, member := range store.Members {
+		rates[index] = f.addSample(now, member, newSegmentRatio)
+		totalRate += rates[index].published
+	}
+	for index, member := range store.Members {
+		if own := rates[index]; own.published > 0 {
+			// Other programs write to the disk too, so the other members' publishes bound what counts.
+			bytesPerSecond := own.published + fullRatio*min(max(own.lost, 0), totalRate-own.published)
 			seconds := max(fullRatio*float64(member.DiskTotalBytes)-float64(member.DiskUsedBytes), 0) / bytesPerSecond
 			if secondsUntilFull == nil || seconds < *secondsUntilFull {
 				secondsUntilFull = &seconds
@@ -72,20 +76,48 @@ func (f *DiskForecast) AddSamples(now time.Time, store client.StoreStatus) (seco
 	return secondsUntilFull
 }
 
+// addSample keeps the history of an unreachable member, so that its restart does not shorten the period.
+func (f *DiskForecast) addSample(now time.Time, member client.StoreMember, newSegmentRatio float64) diskRates {
+	history := f.historiesByID[member.ID]
+	switch {
+	case member.DiskTotalBytes == 0:
+		if history != nil {
+			history.previous.State = member.State
+		}
+		return diskRates{}
+	case history == nil:
+		history = &diskHistory{}
+		f.historiesByID[member.ID] = history
+	case now.Sub(f.segmentCountChangedAt) <= reportLag:
+		history.addGrowth(member, newSegmentRatio)
+	}
+	history.previous = member
+	return history.sampleRates(now)
+}
+
 // addGrowth assumes new segments of the mean size on a member that also receives repaired ones.
 func (h *diskHistory) addGrowth(member client.StoreMember, newSegmentRatio float64) {
 	growth := member.DiskUsedBytes - h.previous.DiskUsedBytes
 	if member.State != "healthy" || h.previous.State != "healthy" {
 		growth = min(growth, int64(newSegmentRatio*float64(member.DiskUsedBytes)))
 	}
-	h.publishedBytes += max(growth, 0)
+	if growth >= 0 {
+		h.latest.publishedBytes += growth
+		h.latest.lostBytes += h.previous.DiskTotalBytes - member.DiskTotalBytes
+	}
 }
 
-// sampleRate records publishedBytes, and returns its growth per second.
-func (h *diskHistory) sampleRate(now time.Time) float64 {
+// sampleRates records latest, and returns its changes per second.
+func (h *diskHistory) sampleRates(now time.Time) diskRates {
+	h.latest.takenAt = now
 	h.samples = slices.DeleteFunc(h.samples, func(old diskSample) bool { return now.Sub(old.takenAt) > forecastPeriod })
 	if len(h.samples) == 0 || now.Sub(h.samples[len(h.samples)-1].takenAt) >= sampleInterval {
-		h.samples = append(h.samples, diskSample{takenAt: now, publishedBytes: h.publishedBytes})
+		h.samples = append(h.samples, h.latest)
 	}
-	return float64(h.publishedBytes-h.samples[0].publishedBytes) / max(now.Sub(h.samples[0].takenAt), time.Second).Seconds()
+	oldest := h.samples[0]
+	seconds := max(now.Sub(oldest.takenAt), time.Second).Seconds()
+	return diskRates{
+		published: float64(h.latest.publishedBytes-oldest.publishedBytes) / seconds,
+		lost:      float64(h.latest.lostBytes-oldest.lostBytes) / seconds,
+	}
 }

@@ -56,6 +56,27 @@ func TestForecastCountsGrowthAfterAPurge(t *testing.T) {
 	require.InDelta(t, 480, *forecast.AddSamples(start.Add(2*time.Minute), describeStore(57, 570)), 1e-6)
 }
 
+func TestForecastCountsMembersThatShareAFileSystem(t *testing.T) {
+	describeSharedDisk := func(usedBytes int64) client.StoreStatus {
+		store := describeStore(usedBytes, usedBytes, usedBytes, usedBytes)
+		for index := range store.Members {
+			store.Members[index].DiskTotalBytes = 3000 - 2*usedBytes
+		}
+		return store
+	}
+	var forecast DiskForecast
+	start := time.Now()
+	forecast.AddSamples(start, describeSharedDisk(100))
+	// Each member takes 1 byte/s, and is full at 0.97 * (3000 - 2 * usedBytes), which is 989.8 bytes.
+	require.InDelta(t, 989.8-160, *forecast.AddSamples(start.Add(time.Minute), describeSharedDisk(160)), 0.1)
+
+	restarting := describeSharedDisk(160)
+	restarting.Members[0] = client.StoreMember{ID: restarting.Members[0].ID, State: "unreachable"}
+	forecast.AddSamples(start.Add(2*time.Minute), restarting)
+	forecast.AddSamples(start.Add(3*time.Minute), describeSharedDisk(160))
+	require.InDelta(t, 2*(989.8-220), *forecast.AddSamples(start.Add(4*time.Minute), describeSharedDisk(220)), 0.1)
+}
+
 func TestForecastIgnoresRepairs(t *testing.T) {
 	var forecast DiskForecast
 	start := time.Now()
