@@ -46,7 +46,8 @@ type Segment struct {
 }
 
 // GetSegment downloads a segment and verifies its digest. The gateway holds the
-// request until the segment is ready, or fails it with code "busy" within 8 s.
+// request until the segment is ready, or fails it with code "busy" within 8 s. For the
+// session of a stock player, which has fetched a playlist and states no demand, that is 90 s.
 func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segment, error) {
 	query := url.Values{}
 	if request.SessionID != "" {
