@@ -274,3 +274,29 @@ func TestTheSessionsOfALostGatewayStayChargedOnlyUnderOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartBeforeTheWorkersIsNoOverload(t *testing.T) {
+	first, second := newSchedulerHarness(t, dispatch.Config{}), newSerialHarness(dispatch.Config{})
+	for id := demand.ID(1); id <= 8; id++ {
+		first.stateSession(id, fmt.Sprint(id), 0, demand.Newcomer)
+	}
+	first.runWithSlots(5*time.Second, 0)
+	// The gateway moves a session, with its state, to a scheduler that has answered later.
+	second.sessionStates[1] = first.sessionStates[1]
+	second.stateSession(1, "1", 0, demand.Newcomer)
+	for _, h := range []*schedulerHarness{first, second} {
+		h.runWithSlots(claim.TickInterval, 8)
+		require.Zero(t, h.GetSums().WaitingCount)
+	}
+}
+
+func TestTheInitialEstimateIsChargedOnlyBesideALoadedScheduler(t *testing.T) {
+	for peerSlots, isCharged := range map[float64]bool{0.1: false, 1: true} {
+		h := newSerialHarness(dispatch.Config{})
+		peer := ledger.Balance{SchedulerID: 7, Sums: ledger.Sums{Charged: ledger.Load{ledger.Workers: peerSlots}}}
+		h.SetGatewayState(gatewayID, ledger.GatewayState{AdmissionRate: math.Inf(1), Balances: []ledger.Balance{peer}})
+		h.runWithSlots(time.Second, 3)
+		h.stateSession(1, "film", 0, demand.Newcomer)
+		h.requireCharged(t, isCharged)
+	}
+}

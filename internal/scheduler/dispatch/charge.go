@@ -72,7 +72,7 @@ func (t *sessionTable) updateCharge(charged *session) {
 				charge.Credit = max(charge.Credit, computeViewerCredit(queued.track.pending[segment.ToIndex(member.Position)]))
 			}
 			// The initial estimate can be 40 times too high, which must not start an overload on a new cluster.
-			if member.Rate > 0 && (t.isCalibrated() || t.ledger.HasChargedPeer()) {
+			if member.Rate > 0 && (t.isCalibrated() || t.ledger.HasLoadedPeers()) {
 				expected[kind] = expected[kind].Max(load)
 			}
 			possible[kind] = possible[kind].Max(t.estimatePossibleLoad(queued, load))

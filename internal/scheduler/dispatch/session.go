@@ -159,7 +159,11 @@ func (t *sessionTable) expireSessions() {
 
 // sendSessionState tells the viewer's gateway the state of its session, unless the gateway has it.
 func (t *sessionTable) sendSessionState(current *viewer) {
-	if state := current.session.account.GetState(); state != current.Session.State && current.session.id != 0 {
+	state := current.session.account.GetState()
+	if state == demand.Waiting && !t.ledger.HasHadCapacity() {
+		return // Another scheduler that has just started would take that state for the sign of an overload.
+	}
+	if state != current.Session.State && current.session.id != 0 {
 		current.Session.State = state
 		t.effects.SendSessionState(current.gateway, current.session.id, state)
 	}

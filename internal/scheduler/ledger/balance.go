@@ -107,7 +107,8 @@ func (l *Ledger) addToTotals(added Totals) {
 	l.totals.add(added, 1)
 }
 
-// HasChargedPeer reports whether another scheduler has charged a session.
-func (l *Ledger) HasChargedPeer() bool {
-	return slices.ContainsFunc(l.peers, func(peer Balance) bool { return peer.Charged[Workers] > 0 })
+// HasLoadedPeers reports whether the other schedulers have charged so much that an uncharged session could cause an overload.
+func (l *Ledger) HasLoadedPeers() bool {
+	const minLoad = 0.15
+	return l.sumSchedulers().Charged[Workers]-l.own.Charged[Workers] > minLoad*l.capacity[Workers]
 }

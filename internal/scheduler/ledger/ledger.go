@@ -104,14 +104,15 @@ type Conditions struct {
 func (l *Ledger) Tick(conditions Conditions) {
 	l.conditions, l.own.IsLagging = conditions, conditions.IsLagging
 	sums, capacity := l.sumSchedulers(), conditions.Capacity
-	if capacity[Workers] > 0 || l.history.sampleCount > 0 {
-		l.history.addSample(sample{
-			totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
-			measuredSlots: capacity[Workers] - float64(conditions.IdleSlotCount),
-		})
-		l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
-		l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
+	if capacity[Workers] == 0 && !l.HasHadCapacity() {
+		return // Sessions that arrive before the first worker are no overload.
 	}
+	l.history.addSample(sample{
+		totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
+		measuredSlots: capacity[Workers] - float64(conditions.IdleSlotCount),
+	})
+	l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
+	l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
 	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
@@ -133,6 +134,9 @@ func (l *Ledger) Tick(conditions Conditions) {
 	l.suspendExcess(sums.Charged)
 	l.admitWaitingAccounts()
 }
+
+// HasHadCapacity reports whether any Tick has had a slot.
+func (l *Ledger) HasHadCapacity() bool { return l.history.sampleCount > 0 }
 
 // canServeAll reports whether all sessions of sums can play: either their load fits,
 // or the must work so far is within the conditions of P4, and so may be a short peak.
