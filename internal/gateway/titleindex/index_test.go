@@ -111,6 +111,16 @@ func TestSearchMatchesWholeNumbersAndQuotedPhrases(t *testing.T) {
 	}
 }
 
+func TestNumbersInPhrasesIgnoreLeadingZeros(t *testing.T) {
+	names := []string{"Week 00 part 10.mp4", "Week 02 part 001.mp4", "Week 2 part 10.mp4", "Week 020 part 1.mp4"}
+	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
+	for text, expected := range map[string][]string{
+		`"week 2"`: names[1:3], `"week 002"`: names[1:3], `"02 part"`: names[1:3], `"week 2 part 1"`: names[1:2], `"week 0"`: names[:1],
+	} {
+		require.Equal(t, expected, findAll(t, index, Query{Text: text}), "%q", text)
+	}
+}
+
 func checkListAgainstLinearSearch(t *rapid.T) {
 	text := rapid.StringOfN(rapid.SampledFrom([]rune("aAbé019 ./")), 1, 8, -1)
 	names := rapid.SliceOfNDistinct(text, rapid.IntRange(1, 2*namesPerBlock).Draw(t, "count"), -1, rapid.ID).Draw(t, "names")

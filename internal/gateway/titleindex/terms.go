@@ -2,6 +2,7 @@ package titleindex
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 )
 
@@ -16,7 +17,9 @@ var quotationMarks = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`, "«
 
 // term is a folded word or phrase that a name must contain. A word of only digits matches only a whole number.
 type term struct {
-	text                             []byte
+	text []byte
+	// continuations holds the rest of a phrase, split before each number. In a name, zeros can precede each.
+	continuations                    [][]byte
 	startsWithNumber, endsWithNumber bool
 }
 
@@ -25,17 +28,34 @@ func parseTerms(query string) (terms []term) {
 	for offset, part := range strings.Split(quotationMarks.Replace(foldText(query)), `"`) {
 		words := strings.Fields(part)
 		if isQuoted := offset%2 == 1; isQuoted && len(words) > 1 {
-			terms = append(terms, term{[]byte(strings.TrimSpace(part)), isNumber(words[0]), isNumber(words[len(words)-1])})
+			terms = append(terms, parsePhrase(strings.TrimSpace(part)))
 			continue
 		}
 		for _, word := range words {
-			for isNumber(word) && len(word) > 1 && word[0] == '0' {
-				word = word[1:]
-			}
-			terms = append(terms, term{[]byte(word), isNumber(word), isNumber(word)})
+			terms = append(terms, parsePhrase(word))
 		}
 	}
 	return terms
+}
+
+// parsePhrase removes the leading zeros of the numbers in phrase, which starts and ends with a word.
+func parsePhrase(phrase string) (parsed term) {
+	pieces := [][]byte{nil}
+	for offset, word := range strings.Split(phrase, " ") {
+		if offset > 0 {
+			pieces[len(pieces)-1] = append(pieces[len(pieces)-1], ' ')
+		}
+		if parsed.endsWithNumber = word != "" && isNumber(word); parsed.endsWithNumber {
+			if word = cmp.Or(strings.TrimLeft(word, "0"), "0"); offset == 0 {
+				parsed.startsWithNumber = true
+			} else {
+				pieces = append(pieces, nil)
+			}
+		}
+		pieces[len(pieces)-1] = append(pieces[len(pieces)-1], word...)
+	}
+	parsed.text, parsed.continuations = pieces[0], pieces[1:]
+	return parsed
 }
 
 func isNumber(word string) bool { return strings.Trim(word, digits) == "" }
@@ -51,10 +71,25 @@ func (t term) matchesName(name []byte) bool {
 			return false
 		}
 		start += offset
-		if (!t.endsWithNumber || !isDigitAt(name, start+len(t.text))) && (!t.startsWithNumber || isNumberStart(name, start)) {
+		end, isFound := t.matchContinuations(name, start+len(t.text))
+		if isFound && (!t.endsWithNumber || !isDigitAt(name, end)) && (!t.startsWithNumber || isNumberStart(name, start)) {
 			return true
 		}
 	}
+}
+
+// matchContinuations returns the end of the continuations, if name has them from offset on.
+func (t term) matchContinuations(name []byte, offset int) (end int, isFound bool) {
+	for _, continuation := range t.continuations {
+		for isDigitAt(name, offset+1) && name[offset] == '0' {
+			offset++
+		}
+		if !bytes.HasPrefix(name[offset:], continuation) {
+			return 0, false
+		}
+		offset += len(continuation)
+	}
+	return offset, true
 }
 
 // isNumberStart ignores leading zeros, and digits in extensions such as ".mp4" and ".m4v.age".
