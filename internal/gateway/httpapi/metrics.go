@@ -57,7 +57,7 @@ func (s *server) registerMetrics() {
 		}
 		return 0
 	})
-	addGauge("sessions", "Sessions in memory.", s.Sessions.CountSessions)
+	addGauge("sessions", "Sessions that are neither deleted nor expired.", s.Sessions.CountSessions)
 	addGauge("held_requests", "Requests that wait for a segment or for the start of their session.", s.Sessions.CountHeldRequests)
 	addGauge("subscribed_titles", "Title versions whose readiness is watched.", s.View.CountTitles)
 	addGauge("cache_bytes", "Size of the segment cache.", s.View.CountCacheBytes)

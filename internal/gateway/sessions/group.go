@@ -48,6 +48,8 @@ type Group struct {
 	// retentions holds the references to sessionlessHolds that outlive their requests.
 	retentions []retention
 	paused     pausedSessions
+	// deletedCount is the number of sessions that have isDeleted.
+	deletedCount int
 }
 
 type session struct {
@@ -58,6 +60,8 @@ type session struct {
 	grant *startGrant
 	// isResuming means that the session has returned from Group.paused, and gets its first grant without capacity.
 	isResuming bool
+	// isDeleted means that the session is kept only to order statements that arrive late.
+	isDeleted bool
 }
 
 // NewGroup returns an empty group whose viewers send their demand to sink.
@@ -93,6 +97,17 @@ func (g *Group) getSession(now time.Duration, id ID) *session {
 	}
 	return current
 }
+
+func (g *Group) setDeleted(current *session, isDeleted bool) {
+	if isDeleted && !current.isDeleted {
+		g.deletedCount++
+	} else if !isDeleted && current.isDeleted {
+		g.deletedCount--
+	}
+	current.isDeleted = isDeleted
+}
+
+func (g *Group) countSessions() int { return len(g.sessions) - g.deletedCount }
 
 // UpdateSessions updates all demand and removes idle sessions. The owner calls it every viewer.UpdateInterval.
 func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
@@ -130,6 +145,7 @@ func (g *Group) endUnlessHolding(now time.Duration, ended *session) bool {
 		g.paused.addRecord(ended.id.ComputeHash())
 	}
 	ended.WithdrawDemand(now)
+	g.setDeleted(ended, false)
 	delete(g.sessionsByID, ended.id)
 	ended.grant.release()
 	return true

@@ -125,7 +125,7 @@ func (t *Table) StateDemand(stated demand.Demand) (withdraw func()) {
 	return func() { t.sink.WithdrawDemand(demandID) }
 }
 
-// CountSessions returns the number of sessions in the table.
+// CountSessions returns the number of sessions in the table that their viewers have not deleted.
 func (t *Table) CountSessions() int64 { return t.sessionCount.Load() }
 
 // CountHeldRequests returns the number of requests that wait for a segment or for the start of their session.
@@ -159,9 +159,9 @@ func (t *Table) useGroup(hash uint64, use func(now time.Duration, g *Group)) {
 	owner := &t.stripes[hash%stripeCount]
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	now, previousCount := time.Since(t.createdAt), len(owner.group.sessions)
+	now, previousCount := time.Since(t.createdAt), owner.group.countSessions()
 	use(now, owner.group)
-	if owner.group.evictSessions(now, maxSessionsPerStripe); len(owner.group.sessions) != previousCount {
-		t.sessionCount.Add(int64(len(owner.group.sessions) - previousCount))
+	if owner.group.evictSessions(now, maxSessionsPerStripe); owner.group.countSessions() != previousCount {
+		t.sessionCount.Add(int64(owner.group.countSessions() - previousCount))
 	}
 }

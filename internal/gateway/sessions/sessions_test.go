@@ -34,6 +34,21 @@ func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
 	require.EqualValues(t, table.CountSessions()-1, len(demands))
 }
 
+func TestDeletedSessionIsNotCountedUntilItStartsAgain(t *testing.T) {
+	table, id := NewTable(demandSet{}), ID{Name: "viewer"}
+	for range 2 {
+		table.StartSession(id)
+		require.EqualValues(t, 1, table.CountSessions())
+		table.EndSession(id)
+		table.UseViewer(id, func(time.Duration, *viewer.Viewer) {}) // A request of the session ends.
+		require.Zero(t, table.CountSessions())
+	}
+	for index := range uint64(stripeCount) {
+		table.useGroup(index, func(now time.Duration, g *Group) { g.UpdateSessions(now + time.Hour) })
+	}
+	require.Zero(t, table.CountSessions())
+}
+
 func TestNewcomersLeaveConnectionsForPlayingSessions(t *testing.T) {
 	table, title := NewTable(demandSet{}), viewer.Title{TitleRef: segment.NewTitleRef("film", "", "", 0), Duration: time.Hour}
 	table.newcomerHoldLimit = 1

@@ -195,7 +195,9 @@ func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 			}
 			var grant *startGrant
 			if grant, retryDelay = t.starts.requestGrant(now, nameHash, pacedTime <= maxPacingTime); grant != nil {
-				g.getSession(now, id).grant, isStarted = grant, true
+				current = g.getSession(now, id)
+				current.grant, isStarted = grant, true
+				g.setDeleted(current, false)
 			}
 		})
 		if isStarted || retryDelay > 0 {
@@ -247,6 +249,7 @@ func (t *Table) EndSession(id ID) {
 		if current := g.findSession(id); current != nil {
 			current.WithdrawDemand(now)
 			current.grant.release()
+			g.setDeleted(current, true)
 		}
 	})
 }
