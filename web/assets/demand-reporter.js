@@ -93,6 +93,8 @@ class SeekHold {
 export class DemandReporter {
   // crypto.randomUUID is missing on pages that are served without TLS.
   sessionId = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  /** Whether the latest statement awaits its response. */
+  hasPendingReport = false;
   #video;
   #options;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -148,6 +150,7 @@ export class DemandReporter {
     const { signal } = (this.#pendingRequest = new AbortController());
     const rate = paused ? 0 : Math.min(Math.max(this.#seekHold.getSelectedRate(), MIN_RATE), MAX_RATE);
     const body = JSON.stringify({ title: titleId, ...tracks, position_s: currentTime, rate, sequence: ++this.#sequence });
+    this.hasPendingReport = true;
     try {
       const url = this.#resolveUrl(`/v1/sessions/${this.sessionId}/demand`);
       const result = await (await sendRequest(url, { method: "PUT", body, token, signal })).json();
@@ -156,6 +159,7 @@ export class DemandReporter {
     } catch (error) {
       if (!signal.aborted) onError?.(/** @type {Error} */ (error));
     }
+    if (signal === this.#pendingRequest.signal) this.hasPendingReport = false;
   }
 
   /** Stops reporting and withdraws the demand. */

@@ -8,6 +8,7 @@ import { TrackSwitcher } from "./track-switcher.js";
 
 const HLS_MODULE_URL = "./vendor/hls.js";
 const STATUS_UNPROCESSABLE = 422;
+const READY_RESPONSE_TIMEOUT_MS = 400;
 
 /** @type {typeof Hls | undefined} Undefined if the binary was built without npm. */
 const hlsClass = await import(HLS_MODULE_URL).then((module) => module.default, () => undefined);
@@ -63,6 +64,8 @@ function createHlsEngine(HlsPlayer, video, options) {
     subtitlePreference: findPreference(title.subtitle_tracks, start.subtitles),
   });
   const switcher = new TrackSwitcher(hls, video, title.duration_s);
+  /** @type {WeakSet<object>} */
+  const repeatedFragments = new WeakSet();
   let hasOffer = Boolean(options.offeredRendition);
   hls.on(Events.MANIFEST_PARSED, () => {
     const level = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
@@ -83,7 +86,10 @@ function createHlsEngine(HlsPlayer, video, options) {
       const selected = switcher.pendingRendition ?? (hasOffer ? "" : (available[hls.manualLevel] ?? ""));
       return { available, selected, playing: available[hls.currentLevel] };
     },
-    reportReadiness: (readyUntil) => switcher.reportReadiness(readyUntil),
+    reportReadiness(readyUntil) {
+      switcher.reportReadiness(readyUntil);
+      repeatUnansweredRequests(hls, readyUntil, repeatedFragments);
+    },
     selectTrack(kind, name) {
       if (kind === "rendition") hasOffer = false;
       switcher.selectTrack(kind, name);
@@ -105,6 +111,27 @@ function createHlsEngine(HlsPlayer, video, options) {
       hls.destroy();
     },
   };
+}
+
+/**
+ * Restarts loading if a request for a ready segment gets no response, as when a proxy has passed it to a gateway that
+ * is now silent. It does so once for each segment, because a slow read must be able to end.
+ * @param {Hls} hls
+ * @param {number} readyUntil
+ * @param {WeakSet<object>} repeatedFragments
+ */
+function repeatUnansweredRequests(hls, readyUntil, repeatedFragments) {
+  const listUnanswered = () => Object.values(hls.inFlightFragments).flatMap(({ frag, state }) =>
+    state === "FRAG_LOADING" && frag && !frag.stats.loading.first && !repeatedFragments.has(frag) ? [frag] : []);
+  const fragments = listUnanswered().filter(({ start, duration }) => start + duration / 2 < readyUntil);
+  if (fragments.length === 0) return;
+  setTimeout(() => {
+    const unanswered = hls.media && hls.loadingEnabled ? listUnanswered().filter((fragment) => fragments.includes(fragment)) : [];
+    if (unanswered.length === 0) return;
+    for (const fragment of unanswered) repeatedFragments.add(fragment);
+    hls.stopLoad();
+    hls.startLoad(hls.media?.currentTime, true);
+  }, READY_RESPONSE_TIMEOUT_MS);
 }
 
 /**

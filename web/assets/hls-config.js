@@ -27,6 +27,11 @@ export function createHlsConfig(hlsClass) {
     constructor(player) {
       super(player);
       this.#player = player;
+      // hls.js applies a cap only once it has measured the element, which can follow its first choice.
+      player.on(hlsClass.Events.MANIFEST_PARSED, () => {
+        const level = findLevel(player, "original");
+        if (level >= 0) player.autoLevelCapping = level;
+      });
     }
 
     /** @param {number} highestLevel */

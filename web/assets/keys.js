@@ -24,6 +24,14 @@ function togglePlayback(video) {
 export function bindPlaybackKeys(video, signal) {
   // A button that kept the focus after a click would take Space. A press by keyboard has detail 0.
   addEventListener("click", ({ detail, target }) => detail > 0 && target instanceof HTMLButtonElement && target.blur(), { signal });
+  // The browser's controls keep the events of a focused one to themselves, and a click on one shows only in its effect.
+  for (const type of ["play", "pause", "seeked", "volumechange", "ratechange", "fullscreenchange"]) {
+    video.addEventListener(type, () => {
+      if (document.activeElement !== video || !video.matches(":hover")) return;
+      video.blur();
+      video.focus({ preventScroll: true });
+    }, { signal });
+  }
   addEventListener("keydown", (event) => {
     const action = ACTION_BY_KEY[event.key?.toLowerCase()];
     const isUsedByControl = document.activeElement?.matches(event.key === " " ? "input, select, button" : "input, select");

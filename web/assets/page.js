@@ -16,7 +16,7 @@ const HEADING_BY_CODE = {
   title_not_found: "No such title",
   token_expired: "The link or token has expired",
   unsupported_media: "This file is not playable",
-  version_gone: "The title was replaced",
+  version_gone: "This version of the title was replaced or purged",
   wrong_key: "No key decrypts this title",
 };
 
@@ -28,7 +28,7 @@ export async function fetchDocument(path, { signal, token = getToken(null) }) {
   try {
     return (await sendRequest(path, { token, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) })).json();
   } catch (error) {
-    if (token && isAuthorizationError(error)) replaceRefusedToken(token);
+    if (token && isAuthorizationError(error)) replaceRefusedToken(token, /** @type {ProblemError} */ (error).status === 401);
     throw error;
   }
 }

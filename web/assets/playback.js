@@ -20,6 +20,9 @@ const SAVE_INTERVAL_MS = 350;
 const MIN_RETRY_DELAY_MS = 1000;
 const MIN_OFFER_DURATION_MS = 60_000;
 const END_MARGIN_SECONDS = 1;
+// In the first 3 s of a stall, frequent statements find a silent gateway in time for a must segment.
+const STALL_REPORT_INTERVAL_MS = 500;
+const MAX_STALL_REPORT_COUNT = 6;
 
 const video = /** @type {HTMLVideoElement} */ (getElement("video"));
 // A new source resets playbackRate to defaultPlaybackRate.
@@ -54,6 +57,9 @@ export class Playback {
   #waiting;
   /** @type {{rendition: string, takenAtMs: number} | undefined} It overrides automatic quality. */
   #offer;
+  #stallReportCount = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #stallTimer;
 
   /**
    * @param {string} titleId
@@ -81,6 +87,7 @@ export class Playback {
     });
     for (const type of ["waiting", "canplay", "seeking"]) video.addEventListener(type, () => this.#updateNotice(), { signal });
     for (const type of ["timeupdate", "seeking"]) video.addEventListener(type, () => this.#recordPosition(), { signal });
+    for (const type of ["waiting", "seeking"]) video.addEventListener(type, () => this.#watchStall(0), { signal });
     addSeekListener(() => this.#resumeAfterSeek(), signal);
     measureWaits(signal);
     bindPlaybackKeys(video, signal);
@@ -182,6 +189,7 @@ export class Playback {
     // The requests that were refused during a wait are no failure once it has ended.
     if (this.#waiting && this.#failure?.isLoading) this.#failure = undefined;
     this.#waiting = result.waiting;
+    this.#watchStall(this.#stallReportCount);
     const rendition = result.waiting?.offer?.rendition;
     const renditions = this.#engine?.getRenditions?.();
     const isOverloaded = result.waiting || result.windows.some(({ tier, status }) => tier === "soon" && status === "busy");
@@ -195,6 +203,17 @@ export class Playback {
       this.#resumeAfterWait();
     }
     this.#updateNotice();
+  }
+
+  /** Restates the demand soon if the video stalls. @param {number} reportCount The statements that the stall has caused. */
+  #watchStall(reportCount) {
+    clearTimeout(this.#stallTimer);
+    this.#stallReportCount = reportCount;
+    this.#stallTimer = setTimeout(() => {
+      // A new statement would abort the pending one, before a proxy has moved it to another gateway.
+      const isStalled = !canPlay() && !this.#waiting && !this.#failure && !this.#reporter.hasPendingReport;
+      if (isStalled && this.#stallReportCount++ < MAX_STALL_REPORT_COUNT) this.#reporter.reportDemand();
+    }, STALL_REPORT_INTERVAL_MS);
   }
 
   #resumeAfterWait() {
@@ -230,7 +249,7 @@ export class Playback {
         [createElement("strong", "", "Waiting for an encoder"), createElement("p", "", "You are in the queue. Playback starts by itself.")],
         rendition ? [createButton(`Switch to ${formatRendition(rendition)}`, () => this.#selectTrack("rendition", rendition))] : [],
       );
-    } else if (this.#failure) {
+    } else if (this.#failure && !isWaitingError(this.#failure.error)) {
       const { error } = this.#failure;
       const note = canRecover(error) ? [createElement("p", "", "Playback resumes by itself.")] : [];
       showNotice([...describeError(error), ...note], [], () => this.loadTitle());

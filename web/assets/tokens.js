@@ -3,6 +3,7 @@ import { readStoredValue, storeValue } from "./storage.js";
 
 const MAX_TOKEN_COUNT = 2;
 const OPERATOR_KEY = "playhead-token";
+const INVALID_KEY = "playhead-invalid-token";
 
 /** @param {string | null} titleId */
 const formatStorageKey = (titleId) => (titleId ? `${OPERATOR_KEY}:${titleId}` : OPERATOR_KEY);
@@ -20,10 +21,16 @@ export function getToken(titleId) {
   return listCandidates(titleId).at(0);
 }
 
-/** Reloads the page with an earlier token, if the tab has one. @param {string} refusedToken */
-export function replaceRefusedToken(refusedToken) {
+/**
+ * Reloads the page with an earlier token, if the tab has one that may be valid.
+ * @param {string} refusedToken
+ * @param {boolean} isInvalid The token is not merely for another title.
+ */
+export function replaceRefusedToken(refusedToken, isInvalid) {
   const [current, ...earlier] = listCandidates(getPageTitleId());
-  if (current !== refusedToken || earlier.every((token) => token === refusedToken)) return;
+  const invalidTokens = listTokens(INVALID_KEY).filter((token) => token !== refusedToken);
+  if (isInvalid) storeValue("sessionStorage", INVALID_KEY, [refusedToken, ...invalidTokens].slice(0, 2 * MAX_TOKEN_COUNT).join(" "));
+  if (current !== refusedToken || earlier.every((token) => token === refusedToken || invalidTokens.includes(token))) return;
   for (const key of [formatStorageKey(getPageTitleId()), OPERATOR_KEY]) {
     storeValue("sessionStorage", key, listTokens(key).filter((token) => token !== refusedToken).join(" "));
   }

@@ -13,6 +13,10 @@ export class TrackSwitcher {
   #pendingAudio;
   /** Whether the buffer can hold video from before the last choice of a rendition. */
   #hasOutdatedBuffer = false;
+  /** The position from which the chosen rendition has played. */
+  #switchPosition = Infinity;
+  /** The position before a seek. */
+  #playedPosition = 0;
   #lifetime = new AbortController();
   #hls;
   #video;
@@ -27,7 +31,9 @@ export class TrackSwitcher {
     this.#hls = hls;
     this.#video = video;
     this.#durationSeconds = durationSeconds;
-    video.addEventListener("seeking", () => this.#discardOutdatedBuffer(), { signal: this.#lifetime.signal });
+    const { signal } = this.#lifetime;
+    video.addEventListener("seeking", () => this.#discardOutdatedBuffer(), { signal });
+    video.addEventListener("timeupdate", () => video.seeking || this.#recordPosition(), { signal });
   }
 
   getDemandedTracks() {
@@ -43,6 +49,7 @@ export class TrackSwitcher {
     const [hls, { paused }] = [this.#hls, this.#video];
     if (kind === "rendition") {
       this.#hasOutdatedBuffer = name !== "";
+      this.#switchPosition = Infinity;
       this.pendingRendition = paused || name === "" || name === "original" ? undefined : name;
       if (!this.pendingRendition) hls.nextLevel = findLevel(hls, name);
       // Only the original can go on loading meanwhile without a second encode.
@@ -84,11 +91,22 @@ export class TrackSwitcher {
     return this.#hls.audioTracks.findIndex(({ url }) => parseTrackName(url)?.endsWith(name));
   }
 
-  /** nextLevel replaces only the buffered range at the playhead, so playback would later run into the others. */
+  #recordPosition() {
+    this.#playedPosition = this.#video.currentTime;
+    const hasSwitched = !this.pendingRendition && this.#hls.currentLevel === this.#hls.manualLevel;
+    if (hasSwitched && this.#switchPosition === Infinity) this.#switchPosition = this.#playedPosition;
+  }
+
+  /** nextLevel keeps the segments around the playhead and other buffered ranges, so playback would run into them after a seek. */
   #discardOutdatedBuffer() {
     const { buffered, currentTime } = this.#video;
     const holdsPlayhead = (/** @type {number} */ index) => buffered.start(index) <= currentTime && currentTime < buffered.end(index);
-    if (!this.#hasOutdatedBuffer || [...Array(buffered.length).keys()].some(holdsPlayhead)) return;
+    const precedesSwitch = currentTime < Math.min(this.#playedPosition, this.#switchPosition);
+    const isBuffered = [...Array(buffered.length).keys()].some(holdsPlayhead);
+    if (!this.#hasOutdatedBuffer || (isBuffered && !precedesSwitch)) return;
+    // Only another seek discards the frames that this one has given to the decoder.
+    const { Events } = /** @type {typeof Hls} */ (this.#hls.constructor);
+    if (isBuffered) this.#hls.once(Events.BUFFER_FLUSHED, () => (this.#video.currentTime += 0));
     const level = this.pendingRendition ? findLevel(this.#hls, this.pendingRendition) : this.#hls.manualLevel;
     this.pendingRendition = undefined;
     this.#hasOutdatedBuffer = false;

@@ -29,6 +29,18 @@ test("a fresh link replaces a refused token and keeps the position, and Back use
   await waitForPosition(page, 0);
 });
 
+test("a wrong token is not reported as the expired one before it", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.route("/v1/titles/film.mp4", (route) => route.request().headers().authorization === "Bearer old"
+    ? route.fulfill({ status: 401, json: { code: "token_expired" } }) : route.continue());
+  await page.goto("/?title=film.mp4#token=old");
+  await waitForText(page, "#notice", "has expired");
+  await page.locator("#notice").getByLabel("Token").fill("wrong");
+  await Promise.all([page.waitForEvent("load"), page.keyboard.press("Enter")]);
+  await page.waitForLoadState("networkidle");
+  assert.match((await page.textContent("#notice")) ?? "", /A valid token is required/);
+});
+
 test("the cluster page asks for a token", async (testContext) => {
   const page = await createPage(testContext);
   await page.goto("/cluster");

@@ -58,6 +58,50 @@ describe("playback", { concurrency: 2 }, () => {
     await waitForVideo(page, "!video.seeking && video.textTracks[0].activeCues?.length");
   });
 
+  test("repeats a request that a silent gateway holds", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto("/?title=film.mkv&quality=360p");
+    await waitForPosition(page, 0);
+    // Only the player's own check can end the wait: hls.js never times out.
+    await page.evaluate(() => {
+      const { setTimeout } = window;
+      Object.assign(window, { setTimeout: (/** @type {() => void} */ handler, delayMs = 0) => (delayMs < 5000 ? setTimeout(handler, delayMs) : 0) });
+    });
+    await page.route(/360p[-a-z]*\/\d+\.m4s/, () => {}, { times: 1 });
+    await page.route(/audio-0\/\d+\.m4s/, () => {}, { times: 1 });
+    await seekVideo(page, 100);
+    await waitForPosition(page, 100.5);
+  });
+});
+
+describe("the player", { concurrency: 2 }, () => {
+  test("takes the playback keys after a click on the video's controls", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto("/?title=film.mkv");
+    await waitForPosition(page, 0);
+    const { x, y, width, height } = (await page.locator("video").boundingBox()) ?? assert.fail("the video is hidden");
+    await page.mouse.move(x + width / 2, y + height / 2);
+    for (const [left, bottom, condition] of /** @type {const} */ ([[24, 48, "video.paused"], [width / 2, 22, "video.currentTime > 50"]])) {
+      await page.mouse.click(x + left, y + height - bottom, { delay: 50 });
+      await waitForVideo(page, `${condition} && !video.seeking`);
+      const wasMuted = await page.$eval("video", (video) => video.muted);
+      await page.keyboard.press("m");
+      assert.equal(await page.$eval("video", (video) => video.muted), !wasMuted);
+    }
+  });
+
+  test("starts on the original in automatic quality before the element has been measured", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.addInitScript(() => (ResizeObserver.prototype.observe = () => {}));
+    await page.route(/all\.m3u8/, async (route) => {
+      // The original of a static picture has a lower bitrate than its renditions.
+      const text = await (await route.fetch()).text();
+      return route.fulfill({ body: text.replace(/^#EXT-X-STREAM-INF.*(?=\n.*original\/)/m, (line) => line.replace(/BANDWIDTH=\d+/g, "BANDWIDTH=1000")) });
+    });
+    const [request] = await Promise.all([page.waitForRequest(/(original|p|aligned)\/\d+\.m4s/), page.goto("/?title=film.mkv")]);
+    assert.match(request.url(), /original\//);
+  });
+
   test("shows an error and a working Retry button in fullscreen", async (testContext) => {
     const page = await createPage(testContext);
     await page.route(/\/45\.m4s/, (route) => route.fulfill({ status: 404, json: { code: "title_not_found" } }));
@@ -102,9 +146,13 @@ describe("the player of a full cluster", { concurrency: 2 }, () => {
     page.on("request", (request) => methods.push(request.method()));
     await page.waitForTimeout(4500);
     assert.deepEqual(methods, ["PUT"]);
+    await page.$eval("#notice", (notice) => {
+      new MutationObserver(() => (document.body.dataset.notices += notice.textContent)).observe(notice, { childList: true });
+    });
     await page.unrouteAll();
     assert.equal(Math.round(await getStartPosition(page)), 60);
     await page.locator("#notice").waitFor({ state: "hidden" });
+    assert.doesNotMatch((await page.getAttribute("body", "data-notices")) ?? "", /busy/);
   });
 
   test("leaves an offer to a viewer who chose the quality", async (testContext) => {

@@ -23,6 +23,21 @@ describe("in an encoded title", { concurrency: 2 }, () => {
     assert.equal(await page.getAttribute("video", "data-low-position"), null);
   });
 
+  test("the previous rendition does not return after a choice and a rewind within the buffer", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto("/?title=film.mkv&t=20&quality=360p");
+    await waitForPosition(page, 27);
+    await page.$eval("[name=rendition]", (/** @type {HTMLSelectElement} */ select) => {
+      const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+      select.value = "720p";
+      select.dispatchEvent(new Event("change"));
+      video.currentTime = 21;
+      video.addEventListener("timeupdate", () => video.currentTime > 22 && video.videoHeight < 720 && (video.dataset.lowPosition ??= String(video.currentTime)));
+    });
+    await waitForPosition(page, 32);
+    assert.equal(await page.getAttribute("video", "data-low-position"), null);
+  });
+
   test("a change of audio language does not interrupt playback", async (testContext) => {
     const page = await createPage(testContext);
     await page.goto("/?title=film.mkv&quality=360p");
