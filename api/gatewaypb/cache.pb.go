@@ -261,7 +261,9 @@ func (x *PingRequest) GetPeerId() uint64 {
 }
 
 type PingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver reaches a scheduler.
+	HasScheduler  bool `protobuf:"varint,1,opt,name=has_scheduler,json=hasScheduler,proto3" json:"has_scheduler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (*PingResponse) Descriptor() ([]byte, []int) {
 	return file_gatewaypb_cache_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *PingResponse) GetHasScheduler() bool {
+	if x != nil {
+		return x.HasScheduler
+	}
+	return false
+}
+
 var File_gatewaypb_cache_proto protoreflect.FileDescriptor
 
 const file_gatewaypb_cache_proto_rawDesc = "" +
@@ -315,8 +324,9 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
 	"\frange_digest\x18\x04 \x01(\fR\vrangeDigest\"&\n" +
 	"\vPingRequest\x12\x17\n" +
-	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"\x0e\n" +
-	"\fPingResponse2\xa8\x01\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"3\n" +
+	"\fPingResponse\x12#\n" +
+	"\rhas_scheduler\x18\x01 \x01(\bR\fhasScheduler2\xa8\x01\n" +
 	"\fCacheService\x12K\n" +
 	"\x04Read\x12 .playhead.gateway.v1.ReadRequest\x1a!.playhead.gateway.v1.ReadResponse\x12K\n" +
 	"\x04Ping\x12 .playhead.gateway.v1.PingRequest\x1a!.playhead.gateway.v1.PingResponseB*Z(github.com/dimora/playhead/api/gatewaypbb\x06proto3"

@@ -29,8 +29,9 @@ func newLoadCommand() *cobra.Command {
 	download := addDownloadFlags(command)
 	flags := command.Flags()
 	flags.Var(&config.Subset, "shard", "play only this part of the viewers")
-	flags.DurationVar(&config.DemandTimeout, "demand-timeout", load.DefaultDemandTimeout,
-		"time without an answer to its demand after which a viewer leaves a gateway")
+	flags.DurationVar(&config.DemandTimeout, "demand-timeout", 0,
+		"time without an answer to its demand after which a viewer leaves a gateway "+
+			"(default: 600ms, or 2s with one gateway or after a slow answer)")
 	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
 	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
@@ -45,7 +46,7 @@ func newLoadCommand() *cobra.Command {
 		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
 			return err
 		}
-		if config.DemandTimeout <= 0 {
+		if config.DemandTimeout <= 0 && flags.Changed("demand-timeout") {
 			return fmt.Errorf("--demand-timeout is %s, expected more than 0", config.DemandTimeout)
 		}
 		if config.Gateways, err = gateways.openGateways(); err != nil {

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/peercache"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -13,23 +15,49 @@ const (
 	connectivityCheckInterval = 100 * time.Millisecond
 	// isolationCheckCount consecutive checks must fail, so that a gateway that was paused can reconnect first.
 	isolationCheckCount = 3
-	// maxDisagreementCount checks allow for a scheduler that notices an outage of the store later, or its end earlier.
+	// maxDisagreementCount checks allow for a node that notices an outage later, or its end earlier.
 	maxDisagreementCount = 8
 )
 
-// connectivity detects that the gateway is cut off from the store. Its viewers are then better served by any other gateway.
+// connectivity detects that the gateway is cut off from one role. Its viewers are then better served by another gateway.
 type connectivity struct {
 	current atomic.Pointer[context.Context]
 	cancel  context.CancelCauseFunc
+	cause   error
 }
 
-func newConnectivity() *connectivity {
-	c := &connectivity{}
+func newConnectivity(cause error) *connectivity {
+	c := &connectivity{cause: cause}
 	c.renewContext()
 	return c
 }
 
-// getContext returns a context that ends, with cause httpapi.ErrIsolated, when the gateway is isolated.
+// startConnectivity returns the getContext of a connectivity that polls isReachable until ctx is done.
+func startConnectivity(
+	ctx context.Context, components *sync.WaitGroup, cause error, isReachable func() bool,
+) func() context.Context {
+	c := newConnectivity(cause)
+	components.Go(func() { c.monitorCluster(ctx, isReachable) })
+	return c.getContext
+}
+
+// startContacts follows the gateway's contact with the other roles until ctx is done. group can be nil.
+func startContacts(
+	ctx context.Context, components *sync.WaitGroup, store httpapi.Store, schedulers schedulerStates, group *peercache.Group,
+) httpapi.Contacts {
+	exchangeContact := func(bool) bool { return false }
+	if group != nil {
+		exchangeContact = group.ExchangeSchedulerContact
+	}
+	return httpapi.Contacts{
+		GetClusterContext:   startConnectivity(ctx, components, httpapi.ErrIsolated, newReachabilityCheck(ctx, store, schedulers)),
+		GetSchedulerContext: startConnectivity(ctx, components, httpapi.ErrNoScheduler, schedulers.HasReachableScheduler),
+		GetSchedulerLinkContext: startConnectivity(ctx, components, httpapi.ErrNoScheduler,
+			newSchedulerLinkCheck(schedulers, exchangeContact)),
+	}
+}
+
+// getContext returns a context that ends, with the cause of newConnectivity, when the gateway is cut off.
 func (c *connectivity) getContext() context.Context { return *c.current.Load() }
 
 func (c *connectivity) renewContext() {
@@ -52,7 +80,7 @@ func (c *connectivity) monitorCluster(ctx context.Context, isReachable func() bo
 			}
 			failureCount = 0
 		} else if failureCount++; failureCount == isolationCheckCount {
-			c.cancel(httpapi.ErrIsolated)
+			c.cancel(c.cause)
 		}
 	}
 }
@@ -78,5 +106,18 @@ func newReachabilityCheck(ctx context.Context, store httpapi.Store, schedulers s
 			disagreementCount = 0
 		}
 		return hasStore || schedulers.HasReachableScheduler() && disagreementCount <= maxDisagreementCount
+	}
+}
+
+// newSchedulerLinkCheck returns an isReachable that is false if another gateway reaches a scheduler and this one does not.
+// Without that evidence the schedulers may be down for all, and no gateway would do better than to hold its requests.
+func newSchedulerLinkCheck(schedulers schedulerStates, exchangeContact func(hasScheduler bool) (hasPeer bool)) func() bool {
+	disagreementCount := 0
+	return func() bool {
+		hasScheduler := schedulers.HasReachableScheduler()
+		if disagreementCount++; !exchangeContact(hasScheduler) || hasScheduler {
+			disagreementCount = 0
+		}
+		return disagreementCount <= maxDisagreementCount
 	}
 }

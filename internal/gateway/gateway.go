@@ -108,10 +108,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
-	cluster := newConnectivity()
-	components.Go(func() {
-		cluster.monitorCluster(componentContext, newReachabilityCheck(componentContext, config.Store, router))
-	})
+	contacts := startContacts(componentContext, &components, config.Store, router, group)
 	monitor, forecast := &health.Monitor{}, &health.DiskForecast{}
 	go monitor.WatchSource(componentContext, config.Catalog)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
@@ -124,7 +121,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	httpapi.RegisterRoutes(mux, httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
-		SendBudget: sendBudget, GetClusterContext: cluster.getContext,
+		SendBudget: sendBudget, Contacts: contacts,
 		TitleIndex: titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8)),
 		Monitor:    monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	})
@@ -132,7 +129,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	n.SetReadinessCheck(newReadinessCheck(ctx, cluster, router, config.Store))
+	n.SetReadinessCheck(newReadinessCheck(ctx, contacts, router, config.Store))
 	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
 	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: table, tokenKeys: tokenKeys}
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
@@ -210,7 +207,7 @@ const workerStartTimeout = 10 * time.Second
 // later outage of one of them affects every gateway alike, and must not make a load
 // balancer remove gateways that still serve ready segments. Isolation does.
 func newReadinessCheck(
-	ctx context.Context, cluster *connectivity, router *schedulerclient.Router, store *storeclient.Client,
+	ctx context.Context, contacts httpapi.Contacts, router *schedulerclient.Router, store *storeclient.Client,
 ) func() error {
 	var wasReady atomic.Bool
 	startedAt := time.Now()
@@ -219,13 +216,13 @@ func newReadinessCheck(
 		case ctx.Err() != nil:
 			return errDraining
 		case wasReady.Load():
-			return context.Cause(cluster.getContext())
+			return cmp.Or(context.Cause(contacts.GetClusterContext()), context.Cause(contacts.GetSchedulerLinkContext()))
 		case !router.HasReachableScheduler():
 			return errors.New("no scheduler is reachable")
 		case !router.HasAcceptingScheduler() && time.Since(startedAt) < workerStartTimeout:
 			return errors.New("no scheduler accepts demand")
 		}
-		if err := cmp.Or(store.CheckReadiness(), context.Cause(cluster.getContext())); err != nil {
+		if err := cmp.Or(store.CheckReadiness(), context.Cause(contacts.GetClusterContext())); err != nil {
 			return err
 		}
 		wasReady.Store(true)

@@ -101,7 +101,7 @@ func TestDrainFinishesShortRequestsAndFailsLongOnes(t *testing.T) {
 func TestIsolationIgnoresAShortOutageAndEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isReachable atomic.Bool
-		cluster := newConnectivity()
+		cluster := newConnectivity(httpapi.ErrIsolated)
 		go cluster.monitorCluster(t.Context(), isReachable.Load)
 		time.Sleep(connectivityCheckInterval / 2)
 		for _, step := range []struct {
@@ -154,6 +154,21 @@ func TestGatewayWithoutAStoreMajorityIsIsolatedUnlessSchedulersConfirmTheOutage(
 			require.Equal(t, expected[0], isReachable(), "%+v", cluster)
 		}
 		require.Equal(t, expected[1], isReachable(), "%+v", cluster)
+	}
+}
+
+func TestLossOfAllSchedulersIsTheGatewaysFaultOnlyIfAPeerReachesOne(t *testing.T) {
+	for _, test := range []struct{ hasScheduler, hasPeer, expected bool }{
+		{false, false, true}, {false, true, false}, {true, false, true}, {true, true, true},
+	} {
+		isReachable := newSchedulerLinkCheck(fakeCluster{hasScheduler: test.hasScheduler}, func(hasScheduler bool) bool {
+			require.Equal(t, test.hasScheduler, hasScheduler)
+			return test.hasPeer
+		})
+		for range maxDisagreementCount {
+			require.True(t, isReachable(), "%+v", test)
+		}
+		require.Equal(t, test.expected, isReachable(), "%+v", test)
 	}
 }
 

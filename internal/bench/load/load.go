@@ -2,7 +2,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -45,7 +44,7 @@ type Config struct {
 	// whole segments. See journal/workloads.md.
 	UsesWarmRanges bool
 	// DemandTimeout is the time without an answer to its demand after which a viewer
-	// leaves a gateway. Zero is DefaultDemandTimeout.
+	// leaves a gateway. Zero is 0.6 s, or 2 s with one gateway or after a slow answer.
 	DemandTimeout time.Duration
 	// SourceServerURLs lists the servers of package objectserver from which the cluster reads.
 	SourceServerURLs []string
@@ -112,7 +111,6 @@ type replay struct {
 func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	requestCtx, cancelRequests := context.WithCancel(ctx)
 	defer cancelRequests()
-	config.DemandTimeout = cmp.Or(config.DemandTimeout, DefaultDemandTimeout)
 	r := &replay{
 		Config: config, ctx: requestCtx, runID: rand.Text()[:runIDLength],
 		recorder: report.NewRecorder(config.Trace, config.Subset, config.IsExcluded),

@@ -169,7 +169,7 @@ func TestRunDetectsEachKindOfViolation(t *testing.T) {
 }
 
 func TestViewerLeavesFailedGateway(t *testing.T) {
-	for cause, expectedMaxWait := range map[string]float64{"connection": 1, "timeout": DefaultDemandTimeout.Seconds()} {
+	for cause, expectedMaxWait := range map[string]float64{"connection": 1, "timeout": 1} {
 		cluster := testCluster{intercept: func(_ http.ResponseWriter, request *http.Request) (bool, error) {
 			if request.Host == "a" {
 				return false, nil

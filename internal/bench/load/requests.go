@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// DefaultDemandTimeout is long enough that a brief delay does not move all viewers of a gateway at once.
-	DefaultDemandTimeout = viewer.RestateInterval
+	// failoverTimeout and the 2 s between statements add up to less than the deadline of P4.
+	failoverTimeout = 600 * time.Millisecond
+	// slowDemandTimeout applies if no gateway may be faster, so that viewers do not circulate among saturated ones.
+	slowDemandTimeout = viewer.RestateInterval
 	// Delays before a retry, if the response names none.
 	transientRetryDelay = 100 * time.Millisecond
 	permanentRetryDelay = time.Second
@@ -41,8 +43,9 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 			return
 		}
 		exchange := Exchange{Method: http.MethodPut, Demand: stated}
-		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
+		r.sendWithFailover(r.ctx, session, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
 			exchange.DemandResult, err = gateway.PutDemand(ctx, session.id, *stated)
+			session.wasDemandSlow.Store(time.Since(exchange.Start) >= failoverTimeout)
 			return err
 		})
 		if session.updateWait(&exchange); exchange.Err != nil {
@@ -81,7 +84,7 @@ func (r *replay) CloseSession(owner *viewer.Viewer) {
 	r.requests.Go(func() {
 		r.closeSemaphore <- struct{}{}
 		defer func() { <-r.closeSemaphore }()
-		r.sendWithFailover(r.ctx, session, r.DemandTimeout, &Exchange{Method: http.MethodDelete},
+		r.sendWithFailover(r.ctx, session, &Exchange{Method: http.MethodDelete},
 			func(ctx context.Context, gateway *client.Client) error { return gateway.DeleteSession(ctx, session.id) })
 	})
 }
@@ -95,7 +98,7 @@ func (r *replay) sendUntilSuccess(
 		if exchange.Title != nil && session.waitForAdmission(ctx) {
 			wasRefused = wasRefused || session.wasRefused.Load()
 		}
-		if r.sendWithFailover(ctx, session, HeldRequestTimeout, exchange, send); exchange.Err == nil {
+		if r.sendWithFailover(ctx, session, exchange, send); exchange.Err == nil {
 			break
 		}
 		wasRefused = wasRefused || isBusy(exchange.Err)
@@ -112,13 +115,12 @@ func (r *replay) sendUntilSuccess(
 // needsFailover, it moves the session on and tries again, at most once for each
 // gateway. exchange describes the last attempt.
 func (r *replay) sendWithFailover(
-	ctx context.Context, session *session, timeout time.Duration, exchange *Exchange,
-	send func(context.Context, *client.Client) error,
+	ctx context.Context, session *session, exchange *Exchange, send func(context.Context, *client.Client) error,
 ) {
 	for range r.Gateways.clients {
 		route := session.getRoute()
 		gateway := r.Gateways.getClient(route.gatewayIndex)
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, r.chooseTimeout(session, exchange))
 		if session.getWaitEnd() != nil {
 			attemptCtx = context.WithValue(attemptCtx, waitingKey{}, true)
 		}
@@ -134,6 +136,18 @@ func (r *replay) sendWithFailover(
 		}
 		session.failOver(route)
 	}
+}
+
+func (r *replay) chooseTimeout(session *session, exchange *Exchange) time.Duration {
+	switch {
+	case exchange.Method != http.MethodPut && exchange.Method != http.MethodDelete:
+		return HeldRequestTimeout
+	case r.DemandTimeout > 0:
+		return r.DemandTimeout
+	case len(r.Gateways.clients) == 1 || session.wasDemandSlow.Load():
+		return slowDemandTimeout
+	}
+	return failoverTimeout
 }
 
 func (r *replay) recordExchange(exchange *Exchange) {

@@ -33,6 +33,8 @@ type session struct {
 	waitEnd chan struct{}
 	// wasRefused means that the latest wait was longer than that for the answer to the first statement.
 	wasRefused atomic.Bool
+	// wasDemandSlow means that the latest statement took failoverTimeout or longer.
+	wasDemandSlow atomic.Bool
 	// deferredDemand is not restated before restateAt.
 	deferredDemand client.Demand
 	restateAt      time.Time

@@ -50,7 +50,7 @@ type call struct {
 	cluster context.Context
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// timer ends ctx at timeout after startedAt, or at viewer.RequestTimeout if that is longer. A proxy relies on that.
+	// timer ends ctx at getTimeout after startedAt. A proxy relies on that.
 	startedAt time.Time
 	timer     *time.Timer
 	timeout   time.Duration

@@ -15,12 +15,15 @@ import (
 
 var errRequestTimeout = errors.New("the request could not be served")
 
+// ErrNoScheduler fails the requests that need an encode, if another gateway may serve them.
+var ErrNoScheduler = problem.Errorf(problem.Busy, "this gateway reaches no scheduler: try another gateway")
+
 // getContext starts the timer of the request timeout on first use: a cached segment needs none.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {
 		ctx, cancel := context.WithCancelCause(storeview.WithFlow(c.request.Context(), c.selectFlow()))
-		c.timer = time.AfterFunc(max(c.timeout, viewer.RequestTimeout)-time.Since(c.startedAt), func() {
-			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(c.startedAt).Round(time.Second)))
+		c.timer = time.AfterFunc(c.getTimeout()-time.Since(c.startedAt), func() {
+			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(c.startedAt).Round(100*time.Millisecond)))
 		})
 		stopWatching := context.AfterFunc(c.cluster, func() { cancel(ErrIsolated) })
 		c.ctx, c.cancel = ctx, func(cause error) {
@@ -64,8 +67,17 @@ func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extra
 	if c.releaseDemand != nil {
 		c.releaseDemand(sessions.Answered)
 	}
-	c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount)
-	return err
+	if c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount); err != nil {
+		return err
+	}
+	schedulers := s.GetSchedulerLinkContext()
+	if c.hasLastResort() {
+		schedulers = s.GetSchedulerContext()
+	}
+	ctx, cancel := c.getContext(), c.cancel
+	stopWatching := context.AfterFunc(schedulers, func() { cancel(ErrNoScheduler) })
+	context.AfterFunc(ctx, func() { stopWatching() })
+	return nil
 }
 
 // releaseHold ends the demand of a held request, unless a retry is likely to follow.

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +67,49 @@ func TestWaitForTheSourceCountsTowardTheRequestTimeout(t *testing.T) {
 		startedAt := time.Now()
 		h.requireProblem(h.sendGet(formatTrackURL(film, "1.m4s")), 503, "busy")
 		require.Equal(h, viewer.RequestTimeout, time.Since(startedAt))
+	})
+}
+
+func TestRequestsLeaveAGatewayWithoutASchedulerOnlyIfAnotherMayServeThem(t *testing.T) {
+	for _, hasPeerWithScheduler := range []bool{false, true} {
+		var loseSchedulers context.CancelFunc
+		runTest(t, func(h *harness) {
+			h.publishSegment(0)
+			startedAt, readyURL, missingURL := time.Now(), formatTrackURL(film, "0.m4s"), formatTrackURL(film, "1.m4s?session=minted_1")
+			waitForDirect := h.startHeldGet(missingURL)
+			waitForProxied := h.startHeldGet(missingURL, proxyHeader, proxyForwardWithFailover)
+			loseSchedulers()
+			for _, response := range []*httptest.ResponseRecorder{
+				waitForProxied(), h.sendGet(readyURL, proxyHeader, proxyForwardWithFailover),
+			} {
+				require.Equal(h, http.StatusGatewayTimeout, response.Code)
+				require.Equal(h, lastResortLocation, response.Header().Get("X-Accel-Redirect"))
+			}
+			require.Equal(h, 200, h.sendGet(readyURL, proxyHeader, "forward").Code)
+			body := waitForDirect().Body.String()
+			require.Equal(h, hasPeerWithScheduler, strings.Contains(body, `"isolated":true`), body)
+			require.Equal(h, hasPeerWithScheduler, time.Since(startedAt) == 0)
+		}, func(config *Config) {
+			var schedulers context.Context
+			schedulers, loseSchedulers = context.WithCancel(context.Background())
+			if config.GetSchedulerContext = func() context.Context { return schedulers }; hasPeerWithScheduler {
+				config.GetSchedulerLinkContext = config.GetSchedulerContext
+			}
+		})
+	}
+}
+
+func TestAuthorizationWithFailoverNeverOutlastsItsTimeout(t *testing.T) {
+	runTest(t, func(h *harness) {
+		unprobed := segment.NewTitleRef("new.mp4", "first", profile, 0)
+		h.catalog.setRevision(unprobed.ID, unprobed.Revision)
+		for _, title := range []segment.TitleRef{unprobed, film} {
+			startedAt, url := time.Now(), formatTrackURL(title, "0.m4s?session=minted_1")
+			h.requireProblem(h.sendGet(url, proxyHeader, proxyAuthorizeWithFailover), 503, "busy")
+			require.Equal(h, failoverAuthorizationTimeout, time.Since(startedAt))
+			h.catalog.setHung(true)
+		}
+		time.Sleep(10 * time.Second) // The calls of the hung source time out.
 	})
 }
 

@@ -62,6 +62,7 @@ func (c *call) findCause(err error) error {
 	_, isPublic := errors.AsType[*problem.Error](err)
 	switch {
 	case isPublic && statusByCode[problem.GetCode(err)] < http.StatusInternalServerError:
+	case errors.Is(err, ErrNoScheduler):
 	case c.cluster.Err() != nil || errors.Is(err, storeview.ErrCutOff):
 		return ErrIsolated
 	case !isPublic && c.ctx != nil && problem.GetCode(context.Cause(c.ctx)) == problem.Busy:
@@ -84,8 +85,12 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	}
 	s.counters.problems[code].Add(1)
 	status, header := statusByCode[code], writer.Header()
-	if errors.Is(err, ErrIsolated) && request.Header[proxyHeader] != nil {
+	isIsolated := errors.Is(err, ErrIsolated) || errors.Is(err, ErrNoScheduler)
+	if isIsolated && request.Header[proxyHeader] != nil {
 		status = http.StatusGatewayTimeout // nginx chooses whether to try another gateway by the status alone.
+		if errors.Is(err, ErrNoScheduler) && request.Header.Get(proxyHeader) == proxyForwardWithFailover {
+			header.Set("X-Accel-Redirect", lastResortLocation) // nginx follows it only if no gateway is left to try.
+		}
 	}
 	header.Set("Content-Type", "application/problem+json")
 	header["Cache-Control"] = cacheNever
@@ -108,7 +113,7 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	}
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(client.Problem{
-		Title: http.StatusText(status), Status: status, Code: string(code), Detail: detail, IsIsolated: errors.Is(err, ErrIsolated),
+		Title: http.StatusText(status), Status: status, Code: string(code), Detail: detail, IsIsolated: isIsolated,
 		IsWaiting: isWaiting,
 	})
 }

@@ -14,12 +14,34 @@ const (
 	// proxyHeader marks a request from a proxy. The value proxyAuthorize asks whether a cached response may be used.
 	proxyHeader    = "Playhead-Proxy"
 	proxyAuthorize = "authorize"
+	// With these values, the proxy tries the other gateways after a 504, and then repeats the request without "failover".
+	proxyForwardWithFailover, proxyAuthorizeWithFailover = "forward, failover", "authorize, failover"
+	// lastResortLocation is the location of deploy/nginx.conf that repeats it.
+	lastResortLocation = "@playhead_last_resort"
 	// storageHeader states where the proxy may keep the response.
 	storageHeader = "Playhead-Storage"
 )
 
+// failoverAuthorizationTimeout is half of the time after which deploy/nginx.conf takes a gateway for silent.
+const failoverAuthorizationTimeout = 500 * time.Millisecond
+
 func (c *call) isAuthorization() bool {
-	return c.version.Version != 0 && c.request.Header.Get(proxyHeader) == proxyAuthorize
+	mode := c.request.Header.Get(proxyHeader)
+	return c.version.Version != 0 && (mode == proxyAuthorize || mode == proxyAuthorizeWithFailover)
+}
+
+// hasLastResort reports whether the proxy repeats the request if every gateway refuses it.
+func (c *call) hasLastResort() bool {
+	mode := c.request.Header.Get(proxyHeader)
+	return mode == proxyForwardWithFailover || mode == proxyAuthorizeWithFailover
+}
+
+// getTimeout returns the time from the call's start to its refusal. A proxy forwards a request whose authorization timed out.
+func (c *call) getTimeout() time.Duration {
+	if c.request.Header.Get(proxyHeader) == proxyAuthorizeWithFailover {
+		return failoverAuthorizationTimeout
+	}
+	return max(c.timeout, viewer.RequestTimeout)
 }
 
 // authorizeSegment makes the checks of a request for a segment, and moves its session's playhead, without reading it.

@@ -52,6 +52,16 @@ type Workers interface {
 	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (storeclient.Object, bool, error)
 }
 
+// Contacts returns contexts that end, with the error for requests as their cause, when the gateway loses another role.
+type Contacts struct {
+	// GetClusterContext ends with ErrIsolated when the gateway is cut off from the store.
+	GetClusterContext func() context.Context
+	// GetSchedulerContext ends with ErrNoScheduler when the gateway reaches no scheduler.
+	GetSchedulerContext func() context.Context
+	// GetSchedulerLinkContext does so only while another gateway reaches one.
+	GetSchedulerLinkContext func() context.Context
+}
+
 // Config holds the components behind the API.
 type Config struct {
 	GatewayName string
@@ -65,10 +75,9 @@ type Config struct {
 	Schedulers  Schedulers
 	Store       Store
 	Workers     Workers
-	// GetClusterContext returns a context that ends with cause ErrIsolated when the gateway is cut off from the store.
-	GetClusterContext func() context.Context
-	Monitor           *health.Monitor
-	Forecast          *health.DiskForecast
+	Contacts
+	Monitor  *health.Monitor
+	Forecast *health.DiskForecast
 	// AccessLog is nil if requests are not logged.
 	AccessLog *slog.Logger
 	// TrustedProxies holds the addresses whose X-Forwarded-For header names the client.
@@ -156,6 +165,9 @@ func (s *server) serveRoute(route *route, c *call) error {
 		c.writer.Header().Set("Allow", allowed)
 		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, allowed)
 	}
+	if c.hasLastResort() && s.GetSchedulerContext().Err() != nil {
+		return ErrNoScheduler // The proxy keeps all requests of a session on one gateway.
+	}
 	c.session.Client = hashClient(c.grant.Subject, findClientAddress(request, s.TrustedProxies))
 	if route.access == accessOperator && !c.grant.IsOperator {
 		return problem.Errorf(codeForbidden, "%s requires an operator token", route.path)
@@ -165,12 +177,12 @@ func (s *server) serveRoute(route *route, c *call) error {
 			return err
 		}
 	}
+	defer c.releaseResources()
 	if text := request.PathValue("version"); text != "" {
 		if err := s.selectVersion(c, text); err != nil {
 			return err
 		}
 	}
-	defer c.releaseResources()
 	if c.isAuthorization() {
 		return s.authorizeSegment(c)
 	}

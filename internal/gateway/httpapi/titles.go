@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"time"
@@ -188,6 +189,11 @@ func (s *server) selectVersion(c *call, text string) error {
 		return problem.Errorf(codeNotFound, "%w", err)
 	}
 	c.version = segment.TitleVersion{TitleHash: segment.HashTitle(c.titleID), Version: version}
+	if c.request.Header.Get(proxyHeader) == proxyAuthorizeWithFailover {
+		// Once the context has ended, the result may rest on an answer of the source that has expired.
+		err = s.Titles.RequirePresence(c.getContext(), c.titleID, c.version)
+		return cmp.Or(context.Cause(c.ctx), err)
+	}
 	return s.Titles.RequirePresence(c.request.Context(), c.titleID, c.version)
 }
 

@@ -50,8 +50,9 @@ type Config struct {
 
 // Group is one gateway's membership. It implements storeview.Peers, and is safe for concurrent use.
 type Group struct {
-	config Config
-	self   schedulerpb.Peer
+	config       Config
+	self         schedulerpb.Peer
+	hasScheduler atomic.Bool
 
 	mutex sync.RWMutex
 	peers []*peer
@@ -61,6 +62,8 @@ type peer struct {
 	schedulerpb.Peer
 	client   gatewaypb.CacheServiceClient
 	isListed atomic.Bool
+	// hasScheduler is the answer to the last ping.
+	hasScheduler atomic.Bool
 	// health is nil while the peer owns nothing.
 	health atomic.Pointer[healthyPeriod]
 }
@@ -135,7 +138,8 @@ func (p *peer) sendPing(ctx context.Context) error {
 			_ = wait.Sleep(ctx, pingInterval)
 		}
 	}()
-	_, err := p.client.Ping(ctx, &gatewaypb.PingRequest{PeerId: p.ID})
+	response, err := p.client.Ping(ctx, &gatewaypb.PingRequest{PeerId: p.ID})
+	p.hasScheduler.Store(response.GetHasScheduler())
 	return err
 }
 
@@ -173,6 +177,14 @@ func (g *Group) CountPeers() (count int64) {
 		}
 	}
 	return count
+}
+
+// ExchangeSchedulerContact tells the other gateways whether this one reaches a scheduler, and reports whether one of them does.
+func (g *Group) ExchangeSchedulerContact(hasScheduler bool) (hasPeerWithScheduler bool) {
+	g.hasScheduler.Store(hasScheduler)
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	return slices.ContainsFunc(g.peers, func(known *peer) bool { return known.hasScheduler.Load() })
 }
 
 // IsOwner implements storeview.Peers.

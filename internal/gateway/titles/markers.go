@@ -134,8 +134,8 @@ func countEntries(entries []model.Entry) map[segment.Key]uint32 {
 }
 
 // recordDeletion marks a probed version as deleted before a request for it is refused.
-func (r *Resolver) recordDeletion(id string, version segment.TitleVersion) {
-	ctx, cancel := context.WithTimeout(r.lifetime, recordTimeout)
+func (r *Resolver) recordDeletion(ctx context.Context, id string, version segment.TitleVersion) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	title := r.config.View.AcquireTitle(id, version)
 	defer title.Release()

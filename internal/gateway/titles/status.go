@@ -59,7 +59,7 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 	}
 	status := r.lookUpStatus(ctx, id)
 	if status.err == nil && status.value.notFoundErr != nil {
-		r.recordDeletion(id, version)
+		r.recordDeletion(ctx, id, version)
 	}
 	if status.err == nil || status.value.isNewerThanMarkers() {
 		return status.value.notFoundErr
