@@ -23,10 +23,13 @@ import (
 
 // RecordWatchedTitles implements storepb.AdminServiceServer.
 func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*storepb.NodeClock, error) {
-	clock := &storepb.NodeClock{UnixTimeUs: time.Now().UnixMicro(), UptimeUs: time.Since(s.startTime).Microseconds()}
+	clock := &storepb.NodeClock{UnixTimeUs: time.Now().UnixMicro()}
 	if err := s.requireQuorum(ctx); err != nil {
 		return nil, err
 	}
+	// The barrier of requireQuorum has applied every removal, and its duration does not count.
+	uptime := s.watchPeriod.updateLength(s.index.GetState().RemovedNodes) - time.Since(time.UnixMicro(clock.UnixTimeUs))
+	clock.UptimeUs = max(uptime.Microseconds(), 0)
 	return clock, markUnavailable(s.hub.RecordAllTitles(ctx))
 }
 

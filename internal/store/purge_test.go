@@ -157,6 +157,18 @@ func TestTitleThatWasWatchedUntilACrashDoesNotCountAsOld(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(crashTime), minAge)
 }
 
+func TestRemovalOfADeadNodeMakesRecentWatchTimesUncertain(t *testing.T) {
+	const minAge = 3 * time.Second
+	c := startCluster(t, 4)
+	c.publishTitle("a", 1)
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(minAge)) == 1 }, "the title has aged")
+	stopNodes(c.nodes[3])
+	stopTime := time.Now()
+	c.waitUntil(func() bool { return c.client.SetDraining(c.ctx, []model.NodeID{4}, true) == nil }, "the drain begins")
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(minAge)) == 1 }, "the title is selected")
+	require.GreaterOrEqual(t, time.Since(stopTime), minAge)
+}
+
 func TestPurgeLeavesNoBytesBetweenLiveShards(t *testing.T) {
 	c := startCluster(t, 1)
 	var kept []model.Entry

@@ -59,6 +59,7 @@ func (s *server) checkReadiness() error {
 func (s *server) runStateRefresh(ctx context.Context) {
 	for wait.Sleep(ctx, stateRefreshInterval) == nil {
 		s.refreshState()
+		s.watchPeriod.updateLength(s.index.GetState().RemovedNodes)
 	}
 	state := s.collectState()
 	state.WaitingFor, state.AcceptsShards = shutdownReason, false

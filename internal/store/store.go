@@ -118,7 +118,7 @@ type server struct {
 	reclaimQueue     reclaim.Queue
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
-	startTime        time.Time
+	watchPeriod      watchPeriod
 	processID        uint64
 	// retiredTitles holds recently purged versions, which spares small writes an index lookup.
 	retiredTitles *otter.Cache[segment.TitleVersion, struct{}]
@@ -149,7 +149,7 @@ func Run(ctx context.Context, environment *node.Node, config Config) error {
 func Serve(ctx context.Context, environment *node.Node, config Config, listener net.Listener) (err error) {
 	defer listener.Close()
 	s := &server{
-		config: config, name: environment.Name, logger: environment.Logger, startTime: time.Now(), processID: rand.Uint64(),
+		config: config, name: environment.Name, logger: environment.Logger, processID: rand.Uint64(),
 		requestGate: semaphore.NewWeighted(math.MaxInt64),
 		relayBytes:  semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}

@@ -88,8 +88,8 @@ func (c *Client) ListDirectoryTitles(ctx context.Context, prefixes []string) (ti
 }
 
 // computeWatchCutoff makes every node commit its watch times, and returns the time before which a committed
-// one proves that the title was unwatched for minAge. A node that cannot commit, or that restarted within
-// minAge, may have held times that were up to model.MaxWatchTimeLag later. The slowest clock counts.
+// one proves that the title was unwatched for minAge. A node that cannot commit, or that restarted or was removed
+// within minAge, may have held times that were up to model.MaxWatchTimeLag later. The slowest clock counts.
 func (c *Client) computeWatchCutoff(ctx context.Context, minAge time.Duration) (time.Time, error) {
 	var cutoff time.Time
 	var err error

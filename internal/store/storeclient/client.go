@@ -84,6 +84,9 @@ func (c *Client) GetPool() *transport.Pool { return c.pool }
 // GetEpoch is transport.Pool.GetEpoch.
 func (c *Client) GetEpoch() uint64 { return c.pool.GetEpoch() }
 
+// MayBeRestoredSince is transport.Pool.MayBeRestoredSince.
+func (c *Client) MayBeRestoredSince(epoch uint64) bool { return c.pool.MayBeRestoredSince(epoch) }
+
 // Lookup returns the entry of key from one node. ErrNotFound is only a hint, since that node may lag.
 func (c *Client) Lookup(ctx context.Context, key segment.Key) (model.Entry, error) {
 	entry, _, err := c.lookupEntry(ctx, key, storepb.Operation_LOOKUP)

@@ -34,6 +34,8 @@ type Connection struct {
 	state atomic.Pointer[storepb.NodeState]
 	// lastState outlasts the stream.
 	lastState atomic.Pointer[storepb.NodeState]
+	// streamEpoch is the epoch that began when the stream became usable.
+	streamEpoch atomic.Uint64
 	// isSilent is set while a heartbeat is overdue.
 	isSilent atomic.Bool
 	// These three fields are those of the latest storepb.ResponseBatch.

@@ -113,6 +113,17 @@ func (p *Pool) GetMembers() []Member { return *p.members.Load() }
 // whatever was read from the store during an epoch is still stored for as long as that epoch lasts.
 func (p *Pool) GetEpoch() uint64 { return p.epoch.Load() }
 
+// MayBeRestoredSince reports whether epoch has ended, unless most members have kept their streams since then.
+func (p *Pool) MayBeRestoredSince(epoch uint64) bool {
+	members, keptCount := p.GetMembers(), 0
+	for _, member := range members {
+		if member.state.Load().GetClusterId() != 0 && member.streamEpoch.Load() <= epoch {
+			keptCount++
+		}
+	}
+	return 2*keptCount <= len(members) && p.GetEpoch() != epoch
+}
+
 // GetNewestState returns the state from which GetMembers was derived, or nil.
 func (p *Pool) GetNewestState() *storepb.NodeState { return p.newestState.Load() }
 

@@ -135,7 +135,7 @@ func (s *clientStream) receiveResponses() error {
 			}
 			// A node without a cluster ID gets no requests, because it can join another cluster before its next state.
 			if s.connection.state.Load().GetClusterId() == 0 && batch.State.ClusterId != 0 {
-				s.pool.epoch.Add(1)
+				s.connection.streamEpoch.Store(s.pool.epoch.Add(1))
 				s.connection.setRequestQueue(s.requests)
 			}
 			s.connection.state.Store(batch.State)

@@ -25,13 +25,19 @@ import (
 
 const publishTimeout = time.Minute
 
+// Store is the part of storeclient.Client that the executor uses.
+type Store interface {
+	provenance.Store
+	MayBeRestoredSince(epoch uint64) bool
+}
+
 // Config holds the executor's collaborators.
 type Config struct {
 	Catalog source.Catalog
 	Encoder encoder.Encoder
 	// Profile is profile.Settings.Profile of Encoder.
 	Profile string
-	Store   provenance.Store
+	Store   Store
 	// Sealer is required only for encrypted titles.
 	Sealer storeclient.Sealer
 	// StoresOnlyDigests publishes the digest of each copied segment instead of its bytes, which saves over 99% of

@@ -16,7 +16,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/profile"
-	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -29,7 +28,7 @@ var testTitle = segment.NewTitleRef("synthetic-1", fake.Revision, testProfile, 0
 
 // blockingStore records publishes, each of which waits until unblocked is closed.
 type blockingStore struct {
-	provenance.Store
+	Store
 	unblocked chan struct{}
 	mutex     sync.Mutex
 	keys      []segment.Key
@@ -91,9 +90,11 @@ func TestTaskOfAnotherProfileIsRefused(t *testing.T) {
 }
 
 // baseStore is a store that is never restored.
-type baseStore struct{ provenance.Store }
+type baseStore struct{ Store }
 
 func (baseStore) GetEpoch() uint64 { return 0 }
+
+func (baseStore) MayBeRestoredSince(uint64) bool { return false }
 
 type emptyStore struct{ baseStore }
 
@@ -102,7 +103,7 @@ func (emptyStore) Get(context.Context, segment.Key) (storeclient.Object, error) 
 }
 
 func TestManifestThatTheStoreLostIsBusy(t *testing.T) {
-	for _, store := range []provenance.Store{emptyStore{}, destroyedStore{}} {
+	for _, store := range []Store{emptyStore{}, destroyedStore{}} {
 		// The embedding hides fake.Catalog's Describe method, so the manifest must come from the store.
 		executor := New(Config{Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store})
 		t.Cleanup(executor.Close)
@@ -119,7 +120,7 @@ func (destroyedStore) Get(context.Context, segment.Key) (storeclient.Object, err
 
 // recordStore holds the same object at every key.
 type recordStore struct {
-	provenance.Store
+	Store
 	data []byte
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
-	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -17,7 +16,7 @@ import (
 
 // markerStore holds the marker of generation 0, and fails with otherErr for all other keys.
 type markerStore struct {
-	provenance.Store
+	Store
 	firstErr, otherErr error
 }
 

@@ -63,7 +63,7 @@ func (e *Executor) checkUsedProbe(ctx context.Context, task Task) error {
 	return nil
 }
 
-// runWhileProbeIsStored calls publish after checkUsedProbe. If it still runs in a new epoch, it is cancelled and
+// runWhileProbeIsStored calls publish after checkUsedProbe. If most store nodes restart meanwhile, it is cancelled and
 // starts again, because its retries would otherwise add to a version that a restore has undone.
 func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish func(context.Context) error) error {
 	if task.usedProbe.Load() == nil {
@@ -79,7 +79,7 @@ func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish
 		attempt, cancel := context.WithCancel(ctx)
 		go func(epoch uint64) {
 			defer cancel()
-			for wait.Sleep(attempt, epochPollInterval) == nil && e.config.Store.GetEpoch() == epoch {
+			for wait.Sleep(attempt, epochPollInterval) == nil && !e.config.Store.MayBeRestoredSince(epoch) {
 				continue
 			}
 		}(task.usedProbe.Load().epoch)

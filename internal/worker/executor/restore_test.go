@@ -22,8 +22,8 @@ import (
 // restorableStore calls beforeSegment, if set, before it commits a segment.
 type restorableStore struct {
 	slowPageStore
-	epoch         atomic.Uint64
-	beforeSegment func()
+	epoch, restoreEpoch atomic.Uint64
+	beforeSegment       func()
 }
 
 func newRestorableStore() *restorableStore {
@@ -31,6 +31,8 @@ func newRestorableStore() *restorableStore {
 }
 
 func (s *restorableStore) GetEpoch() uint64 { return s.epoch.Load() }
+
+func (s *restorableStore) MayBeRestoredSince(epoch uint64) bool { return epoch < s.restoreEpoch.Load() }
 
 func (s *restorableStore) PublishContent(
 	ctx context.Context, key segment.Key, content storeclient.Content,
@@ -46,7 +48,7 @@ func (s *restorableStore) PublishContent(
 
 func (s *restorableStore) restoreEmptyBackup() {
 	s.objects.Clear()
-	s.epoch.Add(1)
+	s.restoreEpoch.Store(s.epoch.Add(1))
 }
 
 func (s *restorableStore) getText(t *testing.T, track segment.Track) string {
@@ -153,5 +155,20 @@ func TestPublishThatWaitsThroughARestoreAddsNothing(t *testing.T) {
 		}
 		require.Equal(t, problem.Busy, problem.GetCode(executeTask(segment.Track720p)))
 		require.Empty(t, store.getText(t, segment.Track720p)+store.getText(t, segment.TrackManifest))
+	})
+}
+
+func TestSlowPublishOutlastsTheRestartsOfOneNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, attemptCount := newRestorableStore(), 0
+		executeTask := store.newWorker(t, pageEncoder{page: "old"})
+		require.NoError(t, executeTask(segment.TrackManifest))
+		store.beforeSegment = func() {
+			attemptCount++
+			store.epoch.Add(1)
+			time.Sleep(time.Second)
+		}
+		require.NoError(t, executeTask(segment.Track720p))
+		require.Equal(t, 1, attemptCount)
 	})
 }

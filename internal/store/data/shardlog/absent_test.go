@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -49,6 +50,31 @@ func TestFileThatWasAbsentKeepsItsLiveRecordsAndLosesTheOthers(t *testing.T) {
 			_, err = log.Read(records[1])
 			require.ErrorIs(t, err, ErrCorrupt)
 		})
+	}
+}
+
+func TestFileThatReturnsAfterTheStartIsReadAndListed(t *testing.T) {
+	directory := t.TempDir()
+	log := openLog(t, directory)
+	records := appendShards(t, log, 10_000, 10_000)
+	log.Close()
+	file := records[0].Address.GetFile()
+	content, err := os.ReadFile(log.getPath(file))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(log.getPath(file)))
+	log = openLog(t, directory)
+	defer log.Close()
+
+	// The copy pauses after the first record.
+	for index, size := range []int64{records[0].getEndOffset(), int64(len(content))} {
+		require.NoError(t, os.WriteFile(log.getPath(file), content[:size], 0o600))
+		_, err = log.Read(records[index])
+		require.NoError(t, err)
+		require.False(t, log.Contains(records[index]))
+		time.Sleep(minReturnedAge + 50*time.Millisecond)
+		require.Equal(t, []FileID{file}, log.ListFiles())
+		require.True(t, log.Contains(records[index]))
+		require.Equal(t, []FileID{file}, log.CheckFiles())
 	}
 }
 

@@ -90,9 +90,10 @@ func (l *Log) probeQueue(ctx context.Context, size int) error {
 	return nil
 }
 
-// CheckFiles compares each file with its synced size. It returns the files that have been found deleted, truncated or
-// inaccessible since the previous call. Their records stay in Contains, because the file may come back.
+// CheckFiles compares each file with its synced size. It returns the files that have been found deleted, truncated,
+// inaccessible or returned since the previous call. Their records stay in Contains, because the file may come back.
 func (l *Log) CheckFiles() []FileID {
+	l.registerReturnedFiles()
 	l.mutex.Lock()
 	files := maps.Clone(l.files)
 	l.mutex.Unlock()

@@ -39,6 +39,8 @@ type fileState struct {
 	uncommittedBytes int64
 	// missingBytes is the part of size that the latest CheckFiles did not find.
 	missingBytes int64
+	// hasReturned is set if the file was absent when the log was opened.
+	hasReturned bool
 }
 
 // Log is the shard storage of one node. It is safe for concurrent use.
@@ -93,10 +95,9 @@ func (l *Log) loadFileStates() (err error) {
 		return err
 	}
 	for _, entry := range entries {
-		var id FileID
-		path := filepath.Join(l.directory, entry.Name())
-		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &id); err != nil || path != l.getPath(id) {
-			return fmt.Errorf("%s is not a shard file of format version 1", path)
+		id, isShardFile := l.parseFileName(entry.Name())
+		if !isShardFile {
+			return fmt.Errorf("%s is not a shard file of format version 1", filepath.Join(l.directory, entry.Name()))
 		}
 		info, err := entry.Info()
 		if err != nil {
@@ -129,11 +130,8 @@ func (l *Log) Contains(record Record) bool {
 	return record.getEndOffset() <= l.files[record.Address.GetFile()].size
 }
 
-// Read returns the verified shard of record.
+// Read returns the verified shard of record. It asks the disk, which can have a file that Contains does not know yet.
 func (l *Log) Read(record Record) ([]byte, error) {
-	if !l.Contains(record) {
-		return nil, ErrCorrupt
-	}
 	defer l.reads.finishOperation(l.reads.startOperation())
 	// Opening for each read needs no descriptor cache, and notices a deleted file.
 	// os.Open would add system calls that try to register the file with the poller.
@@ -160,6 +158,11 @@ func (l *Log) Read(record Record) ([]byte, error) {
 
 func (l *Log) getPath(id FileID) string {
 	return filepath.Join(l.directory, fmt.Sprintf(fileNameFormat, id))
+}
+
+func (l *Log) parseFileName(name string) (id FileID, isShardFile bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &id)
+	return id, err == nil && name == filepath.Base(l.getPath(id))
 }
 
 // updateFile applies update to the state of a file, and forgets a file whose state becomes zero.

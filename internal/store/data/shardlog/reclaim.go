@@ -32,6 +32,7 @@ type Extent struct {
 
 // ListFiles returns the files of the log in no particular order.
 func (l *Log) ListFiles() []FileID {
+	l.registerReturnedFiles()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Collect(maps.Keys(l.files))
@@ -102,7 +103,9 @@ func (l *Log) checkExtent(extent Extent, file *os.File) (Extent, error) {
 		err = fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), info.Size(), extent.size)
 	case extent.size == 0 && extent.isWholeFile:
 		extent.size = info.Size()
-		l.updateFile(extent.File, func(state *fileState) { state.size, state.allocatedBytes = info.Size(), getAllocatedBytes(info) })
+		l.updateFile(extent.File, func(state *fileState) {
+			state.size, state.allocatedBytes, state.hasReturned = info.Size(), getAllocatedBytes(info), true
+		})
 	}
 	return extent, err
 }
