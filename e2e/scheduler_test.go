@@ -24,8 +24,8 @@ var schedulingFaults = map[string]func(testing.TB) time.Duration{
 	"worker-terminated":    func(t testing.TB) time.Duration { return measureInterruptedEncode(t, syscall.SIGTERM) },
 }
 
+// TestSchedulingRecovers does not run beside other clusters: its encodes need 2 s of CPU time within a request's 8 s.
 func TestSchedulingRecovers(t *testing.T) {
-	t.Parallel()
 	for name, measureRecovery := range schedulingFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
