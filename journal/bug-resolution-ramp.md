@@ -13,7 +13,7 @@ keyframe has its own SPS, which leaves the usual probe as it was. In FLV, anothe
 A first version let ffprobe seek in MPEG streams. It exceeded the read budget of TestSegmentsReadLittleOfTheSource, and ffprobe 5.1 crashed at a late
 audio stream. It now gets only a short section around the keyframe.
 
-**Cost.** Four reads of a keyframe in the probe of a sampled title. A title whose size was adopted has no original. A larger size that no sample meets
-is still reduced.
+**Cost.** Four reads of a keyframe in the probe of a sampled title. A title whose size was adopted has no original. For a larger size that no sample meets,
+see bug-short-larger-picture-reduced.md.
 
 **Tests.** TestRenditionsFitAPictureThatGrows (six inputs), TestJoinedRecordingsPlayInOrder.

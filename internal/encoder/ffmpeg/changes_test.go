@@ -244,6 +244,29 @@ func TestRenditionsFitAPictureThatGrows(t *testing.T) {
 	}
 }
 
+func TestRenditionsFitAShortStretchWithALargerPicture(t *testing.T) {
+	t.Parallel()
+	const vp8Options = "-c:v libvpx -deadline realtime -cpu-used 8"
+	for name, test := range map[string]struct {
+		extension, partExtension, options string
+		paddingBytes                      int
+	}{
+		"VP8 in WebM": {"webm", "webm", vp8Options, 0}, "H.264 in MPEG-TS": {"ts", "ts", h264Options, 0},
+		"HEVC in MP4": {"mp4", "ts", fastHEVCOptions, 0}, "MPEG-4 in AVI": {"avi", "ts", "-c:v mpeg4", 0},
+		"large H.264 in MP4": {"mp4", "ts", h264Options, maxSizeScanBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			generatePart := func(size string, frameCount int) []byte {
+				return generateFile(t, test.partExtension, "-f lavfi -i testsrc2=s=%s:r=5 -frames %d %s -g 5", size, frameCount, test.options)
+			}
+			small := generatePart("320x180", 200)
+			data := concatenateParts(t, test.extension, small, generatePart("1280x720", 10), small)
+			require.NotNil(t, probeTitle(t, append(data, make([]byte, test.paddingBytes)...)).Manifest.FindTrack(segment.Track720p))
+		})
+	}
+}
+
 // reviewProbeOfRevision2 reviews the title as if 97a6821 had probed it.
 func (title *testTitle) reviewProbeOfRevision2(t *testing.T) error {
 	title.Manifest.RevisionLag = segment.ProbeRevision - 2

@@ -23,11 +23,13 @@ import (
 const (
 	// sizeSampleCount keyframes find a picture size that lasts for a quarter of the title.
 	sizeSampleCount = 4
+	// The probe compares the headers of all keyframes of a source of up to maxSizeScanBytes, and decodes maxDecodedSizeCount.
+	maxSizeScanBytes, maxDecodedSizeCount = 32 << 20, 16
 	// maxIgnoredGrowth is the ratio of areas up to which a larger picture that adds no rendition is reduced to the first.
 	maxIgnoredGrowth = 2.5
 )
 
-// adoptLargestPicture describes a video that starts small by the largest of a sample of its keyframes.
+// adoptLargestPicture describes a video that starts small by the largest of the keyframes that may have another size.
 func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 	video := p.data.Description.Video
 	renditionCount := len(transcode.ListRenditions(video))
@@ -38,7 +40,11 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 		data: p.data, source: p.source, loadPage: p.pages.LoadPage, runner: p.runner,
 		openSource: func() *io.SectionReader { return source.NewReader(source.LimitReadAhead(ctx, 0), p.file) },
 	}
-	keyframes, err := keyframeSampler{titleReader: reader, count: sizeSampleCount, skipsUnchanged: true}.sampleKeyframes(ctx)
+	sampler := keyframeSampler{
+		titleReader: reader, count: sizeSampleCount, skipsUnchanged: true, isExhaustive: p.source.Size() <= maxSizeScanBytes,
+		extraTimes: p.listDensestKeyframes(),
+	}
+	keyframes, err := sampler.sampleKeyframes(ctx)
 	if err != nil || len(keyframes) == 0 {
 		return err
 	}
@@ -52,12 +58,37 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 	return nil
 }
 
+// listDensestKeyframes returns the times of the indexed keyframes, or GOPs, with most bytes. A larger picture needs more.
+func (p *titleProbe) listDensestKeyframes() (times []time.Duration) {
+	video, index := p.data.Description.Video, p.data.getIndex()
+	if !index.HasStream(video.Index) {
+		return nil
+	}
+	measureDensity := func(extent container.Extent) float64 {
+		return float64(extent.Bytes) / max(extent.End-extent.Start, time.Second).Seconds()
+	}
+	var extents []container.Extent
+	for extent := range index.ListExtents(p.pages, &video.Stream, p.source.Size()) {
+		if extent.StartsWithKeyframe {
+			extents = append(extents, extent)
+		}
+	}
+	slices.SortStableFunc(extents, func(a, b container.Extent) int { return cmp.Compare(measureDensity(b), measureDensity(a)) })
+	for _, extent := range extents[:min(len(extents), sizeSampleCount)] {
+		times = append(times, extent.Start+media.TimestampPrecision)
+	}
+	return times
+}
+
 // keyframeSampler decodes evenly spaced keyframes of a title.
 type keyframeSampler struct {
 	*titleReader
 	count int
 	// skipsUnchanged omits the keyframes that are known to have the picture size of the first.
 	skipsUnchanged bool
+	// isExhaustive adds a keyframe for each other header that states a size. extraTimes adds indexed keyframes.
+	isExhaustive bool
+	extraTimes   []time.Duration
 }
 
 func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe, error) {
@@ -66,17 +97,13 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	times := video.ListSampleTimes(s.count)
 	switch {
 	case description.IsMPEG():
-		return s.collectKeyframes(func(ordinal int) ([]probe.Keyframe, error) {
-			offset := s.source.Size() * int64(2*ordinal+1) / int64(2*s.count)
-			section, err := mpeg.FindChangedKeyframe(s.source, video, offset, s.skipsUnchanged)
-			if section == nil {
-				return nil, err
-			}
-			return probe.Scanner{Runner: s.runner, Source: section, Description: description}.SampleKeyframes(ctx)
-		})
+		return s.sampleMPEGKeyframes(ctx)
 	case description.Format == media.FormatFLV:
 		return nil, nil // Another codec configuration starts a passage.
 	case !index.HasStream(video.Index):
+		if s.isExhaustive && probe.CanSkipToKeyframes(video) {
+			times = nil
+		}
 		return probe.Scanner{Runner: s.runner, Source: s.source, Description: description}.SampleKeyframes(ctx, times...)
 	}
 	configuration, _ := index.ReadCodecConfiguration(s.loadPage, video.Index) // Most codecs have none.
@@ -85,19 +112,67 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	if err != nil || len(video.InheritedSets) == 0 && container.LacksSPS(video.Codec, configuration, first) {
 		return nil, ignoreDamage(err)
 	}
-	return s.collectKeyframes(func(ordinal int) ([]probe.Keyframe, error) {
-		return s.decodeKeyframe(ctx, times[ordinal], configuration, first)
+	if times = append(times, s.extraTimes...); s.isExhaustive && container.FindSizeHeader(video.Codec, configuration, first) != nil {
+		if times, err = s.listSizeChanges(configuration); ignoreDamage(err) != nil {
+			return nil, err
+		}
+	}
+	return collectKeyframes(times, func(instant time.Duration) ([]probe.Keyframe, error) {
+		return s.decodeKeyframe(ctx, instant, configuration, first)
 	})
 }
 
-// collectKeyframes calls decode for each sample. It leaves damage to the encodes that meet it.
-func (s keyframeSampler) collectKeyframes(decode func(ordinal int) ([]probe.Keyframe, error)) ([]probe.Keyframe, error) {
-	keyframes := make([][]probe.Keyframe, s.count)
+func (s keyframeSampler) sampleMPEGKeyframes(ctx context.Context) (_ []probe.Keyframe, err error) {
+	var offsets []int64
+	if s.isExhaustive {
+		if offsets, err = mpeg.ListSequenceChanges(s.source, s.data.Description.Video); ignoreDamage(err) != nil {
+			return nil, err
+		}
+		offsets = offsets[:min(len(offsets), maxDecodedSizeCount)]
+	}
+	for ordinal := range s.count {
+		offsets = append(offsets, s.source.Size()*int64(2*ordinal+1)/int64(2*s.count))
+	}
+	return collectKeyframes(offsets, func(offset int64) ([]probe.Keyframe, error) {
+		section, err := mpeg.FindChangedKeyframe(s.source, s.data.Description.Video, offset, s.skipsUnchanged)
+		if section == nil {
+			return nil, err
+		}
+		return probe.Scanner{Runner: s.runner, Source: section, Description: s.data.Description}.SampleKeyframes(ctx)
+	})
+}
+
+// listSizeChanges returns the time of the first indexed keyframe with each header that states a size.
+func (s keyframeSampler) listSizeChanges(configuration []byte) (times []time.Duration, _ error) {
+	video, reader, isKnown := s.data.Description.Video, container.NewReader(s.source), map[string]bool{}
+	excerpt, err := s.data.getIndex().FindExcerpt(reader, s.loadPage,
+		media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: video.Start, End: video.End})
+	if err != nil {
+		return nil, err
+	}
+	for _, sample := range slices.DeleteFunc(excerpt.Samples, func(sample container.Sample) bool { return !sample.IsKeyframe }) {
+		sample.Size = min(sample.Size, container.PacketPrefixBytes)
+		prefix, err := excerpt.ReadPayload(reader, sample)
+		if err != nil {
+			return times, err
+		}
+		if header := string(container.FindSizeHeader(video.Codec, configuration, prefix)); !isKnown[header] {
+			isKnown[header], times = true, append(times, excerpt.Timescale.ConvertToDuration(sample.PTS+1))
+		}
+	}
+	return times[:min(len(times), maxDecodedSizeCount)], nil
+}
+
+// collectKeyframes calls decode for each of positions. It leaves damage to the encodes that meet it.
+func collectKeyframes[Position any](
+	positions []Position, decode func(Position) ([]probe.Keyframe, error),
+) ([]probe.Keyframe, error) {
+	keyframes := make([][]probe.Keyframe, len(positions))
 	var group errgroup.Group
 	group.SetLimit(sizeSampleCount)
-	for ordinal := range keyframes {
+	for index, position := range positions {
 		group.Go(func() (err error) {
-			keyframes[ordinal], err = decode(ordinal)
+			keyframes[index], err = decode(position)
 			return ignoreDamage(err)
 		})
 	}
@@ -128,9 +203,9 @@ func (s keyframeSampler) decodeKeyframe(
 ) ([]probe.Keyframe, error) {
 	video, reader := s.data.Description.Video, container.NewReader(s.openSource())
 	excerpt, prefix, err := s.readKeyframe(reader, instant)
-	if header := container.FindSizeHeader(video.Codec, prefix); err != nil ||
+	if header := container.FindSizeHeader(video.Codec, configuration, prefix); err != nil ||
 		!container.MayChangeFormat(video.Codec, configuration, prefix) ||
-		s.skipsUnchanged && header != nil && bytes.Equal(header, container.FindSizeHeader(video.Codec, first)) {
+		s.skipsUnchanged && header != nil && bytes.Equal(header, container.FindSizeHeader(video.Codec, configuration, first)) {
 		return nil, err
 	}
 	in := input.NewExcerptInput(excerpt, reader, media.TimeRange{Stream: &video.Stream}, keepEveryPacket)

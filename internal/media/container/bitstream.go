@@ -70,8 +70,10 @@ func listSPSUnits(codec string, configuration, prefix []byte) (units [][]byte, i
 var sizeHeaders = map[string][2]int{"vp8": {3, 10}, "vp9": {0, 8}, "av1": {0, 12}, "mpeg1video": {0, 8}, "mpeg2video": {0, 8}}
 
 // FindSizeHeader returns the bytes of keyframe that state its size, or nil if their position is unknown.
-func FindSizeHeader(codec string, keyframe []byte) []byte {
-	if bounds, isKnown := sizeHeaders[codec]; isKnown && len(keyframe) >= bounds[1] {
+func FindSizeHeader(codec string, configuration, keyframe []byte) []byte {
+	if units, _ := listSPSUnits(codec, configuration, keyframe); len(units) > 0 {
+		return slices.Concat(units...)
+	} else if bounds, isKnown := sizeHeaders[codec]; isKnown && len(keyframe) >= bounds[1] {
 		return keyframe[bounds[0]:bounds[1]]
 	}
 	return nil

@@ -18,6 +18,11 @@ const mpegScanPacketCount = 60
 // keyframeSkippingCodecs have decoders that can skip every frame but keyframes.
 var keyframeSkippingCodecs = []string{"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "h263", "vp8"}
 
+// CanSkipToKeyframes reports whether a scan of all keyframes of video decodes no other frames.
+func CanSkipToKeyframes(video *media.Video) bool {
+	return slices.Contains(keyframeSkippingCodecs, video.Codec)
+}
+
 var keyframeArguments = []string{
 	"-skip_frame", "nokey", "-skip_loop_filter", "all", "-show_entries", "packet=pts_time,pos,flags:frame=pts_time,pkt_dts_time," +
 		"key_frame,width,height,sample_aspect_ratio,interlaced_frame,color_space,color_primaries,color_transfer",
@@ -45,7 +50,7 @@ type KeyframeScan struct {
 // ScanKeyframes decodes the keyframes of a small source, or a sample of those of a large one.
 func (s Scanner) ScanKeyframes(ctx context.Context) (scan KeyframeScan, err error) {
 	intervals := s.formatIntervals(2)
-	if s.isComplete() && slices.Contains(keyframeSkippingCodecs, s.Description.Video.Codec) {
+	if s.isComplete() && CanSkipToKeyframes(s.Description.Video) {
 		intervals = wholeSource
 	} else if s.Description.IsMPEG() {
 		intervals = s.formatIntervals(mpegScanPacketCount)

@@ -42,6 +42,22 @@ func FindChangedKeyframe(source *io.SectionReader, video *media.Video, offset in
 	return io.NewSectionReader(source, start, min(offset+maxKeyframeBytes, source.Size())-start), nil
 }
 
+// ListSequenceChanges reads all of source, and returns an offset just before each sequence header that occurs for the
+// second time. A single one can be the result of a transmission error.
+func ListSequenceChanges(source *io.SectionReader, video *media.Video) (offsets []int64, _ error) {
+	counts := map[string]int{}
+	for start := video.StartOffset; ; {
+		offset, header, err := findSequenceHeader(source, video.Codec, start)
+		if header == nil {
+			return offsets, err
+		}
+		if counts[string(header)]++; counts[string(header)] == 2 {
+			offsets = append(offsets, offset-int64(len(startCodePrefix)))
+		}
+		start = offset
+	}
+}
+
 // findSequenceHeader returns the offset and the first bytes of the first sequence header after start, or nil.
 func findSequenceHeader(source *io.SectionReader, codec string, start int64) (int64, []byte, error) {
 	header, isKnown := sequenceHeaders[codec]
