@@ -8,7 +8,7 @@
 | Audio clicks where two recordings were joined | Two MP2 transport streams of a sweep | The level drops for 14 ms, and for 16 ms in the sequential decode. It is the priming of the second recording |
 | Subtitles in legacy encodings can be garbled | One short cue in each of six Windows code pages | All six were refused, with a warning that names the remedy. The rare misdetection was not repeated. Its bytes are valid in two encodings, so only a tag in the file name can decide |
 | One cue point for two subtitles with the same start | `mkvinfo` on files of ffmpeg 5.1 and 7.1 | Does not occur: each subtitle has its own. TestSeekShowsTheLongerOfTwoSimultaneousSubtitles |
-| A long Matroska subtitle without cue points is missing after a seek | A cue of 38 s across 130 MB, with a short one within it | **Open.** The title has a warning. Only a read of the whole file finds every such cue, which was not tried |
+| A long Matroska subtitle without cue points is missing after a seek | A cue of 38 s across 130 MB, with a short one within it | See bug-long-subtitle-without-cue-points.md |
 
 Not tried again: a neighbouring frame after a seek in Chromium, the shift of `--b-frames` in hls.js, full range on a canvas in Firefox, skipped
 blocks in a still scene, and segments of two x264 versions in a browser. The first three are behaviours of players with right segments.

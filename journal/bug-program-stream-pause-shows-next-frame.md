@@ -8,7 +8,10 @@
 
 **Fix.** A reference frame is presented at the DTS of the next one. That time applies if it is over 0.25 s later than the inferred one.
 
-**Cost.** None. If the next reference frame has no timestamp either, the file does not say where the pause is, and a following frame can still be
-shown. The review does not find stored segments with this fault.
+**Cost.** None. The review does not find stored segments with this fault.
+
+**Several frames without a timestamp.** If the next reference frame has none either, a later frame is still shown during the pause, and no fix is
+possible: with `-muxdelay 20`, ffmpeg wrote byte-identical files for a pause before any of the frames 51 to 57. On a running cluster, 32 of 32
+such files (MPEG-1 and MPEG-2, eight positions, two mux delays) showed the same frame in the pause as ffmpeg's sequential decode.
 
 **Tests.** TestPauseOfAProgramStreamHoldsTheFrameBeforeIt.

@@ -27,7 +27,8 @@ func (d *titleData) needsBackgroundAudit() bool {
 	if d.Passages != nil {
 		return slices.ContainsFunc(d.Passages, func(current passage) bool { return current.Data.needsBackgroundAudit() })
 	}
-	return d.Description.Video != nil && d.Description.Video.AwaitsAudit && d.Description.Format != media.FormatMPEGTS
+	video := d.Description.Video
+	return video != nil && video.AwaitsAudit && d.Description.Format != media.FormatMPEGTS || d.awaitsLongCues()
 }
 
 // startAudit lets a job restart the audit of a worker that has died.
@@ -57,7 +58,9 @@ func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProg
 	}
 	sparseSource := cmp.Or(job.File.NewSparseReader(ctx), source.NewReader(ctx, job.File))
 	if data.Passages == nil {
-		return e.auditPassage(ctx, job, data, sparseSource, reportProgress)
+		if err := e.auditPassage(ctx, job, data, sparseSource, reportProgress); err != nil {
+			return err
+		}
 	}
 	for _, current := range data.Passages {
 		passageSource := source.NewReader(ctx, &passageFile{File: sparseFile{job.File, sparseSource}, ranges: current.Ranges})
@@ -65,7 +68,7 @@ func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProg
 			return err
 		}
 	}
-	return nil
+	return auditLongCues(ctx, job, data, reportProgress)
 }
 
 // sparseFile reads through a result of source.File.NewSparseReader.

@@ -133,7 +133,9 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		return p.measureMPEGEnds(ctx)
 	case description.Format == media.FormatMatroska && p.metadata != nil:
 		p.data.Matroska, err = matroska.BuildIndex(p.metadata, container.NewReader(p.source), description, &p.pages)
-		if !errors.Is(err, container.ErrUnsupported) {
+		if err == nil {
+			return p.findLongCues()
+		} else if !errors.Is(err, container.ErrUnsupported) {
 			return err
 		}
 		p.logger.WarnContext(ctx, "cannot index the source", "error", err)

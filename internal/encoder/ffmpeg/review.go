@@ -58,6 +58,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).compareInheritedSets,
 		(*review).checkOutliers,
 		(*review).checkReorderedPauses,
+		(*review).checkLongCues,
 		(*review).checkPictureFormats,
 		(*review).checkOrientationChanges,
 		(*review).checkMPEG4Seeks,

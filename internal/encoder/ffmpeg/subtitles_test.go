@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -109,7 +111,36 @@ func TestBoundedSearchesOfALargeSourceAreWarnings(t *testing.T) {
 	t.Parallel()
 	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=15:d=6 -c:v rawvideo"))
 	title := probeTitle(t, mergeMatroska(t, "%s --cues 0:none %s", video, writeTemporaryFile(t, "a.srt", []byte(subRipFile))))
-	require.Len(t, title.Manifest.Warnings, 2)
-	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 has no cue points")
-	require.Contains(t, title.Manifest.Warnings[1], "15 fps comes from samples")
+	require.Len(t, title.Manifest.Warnings, 1)
+	require.Contains(t, title.Manifest.Warnings[0], "15 fps comes from samples")
+}
+
+func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
+	t.Parallel()
+	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
+	// The video has 11.5 MB for each second.
+	probeSource := func(seconds int, shortStart string) *testTitle {
+		text := "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:" + shortStart + ",000 --> 00:00:" + shortStart + ",500\nshort\n"
+		return probeTitle(t, runFFmpeg(t, nil, "-f lavfi -i color=s=640x480:r=25:d=%d -i %s -c:v rawvideo -c:s copy -f matroska -",
+			seconds, writeTemporaryFile(t, "a.srt", []byte(text))))
+	}
+	ignoreProgress := func(time.Duration) error { return nil }
+	title := probeSource(10, "05")
+	require.False(t, title.NeedsAudit)
+	require.Equal(t, longCue, title.encodeCues(t, 4))
+	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "long subtitle")
+
+	title = probeSource(24, "10")
+	require.NoError(t, title.runAudit(t.Context(), ignoreProgress))
+	require.Equal(t, longCue, title.encodeCues(t, 4))
+
+	title = probeSource(24, "05")
+	require.True(t, title.NeedsAudit)
+	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "has no cue points")
+	require.ErrorIs(t, title.runAudit(t.Context(), ignoreProgress), encoder.ErrNeedsFullProbe)
+	var err error
+	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
+	require.NoError(t, err)
+	require.False(t, title.NeedsAudit)
+	require.Equal(t, longCue, title.encodeCues(t, 4))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/subtitles"
 )
 
 const (
@@ -59,10 +60,8 @@ func BuildIndex(
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
 		if slices.Contains(description.Subtitles, stream) {
 			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
-			if track.Subtitles.CuePage == nil && reader.Size() > minScanBytes {
-				description.Warnings = append(description.Warnings, fmt.Sprintf(
-					"subtitle stream %d has no cue points, so a seek into a long subtitle can miss it: remux the source", stream.Index))
-			}
+			track.Subtitles.AwaitsLongCues = track.Subtitles.CuePage == nil && reader.Size() > minScanBytes &&
+				subtitles.IsSupportedCodec(stream.Codec)
 		}
 		index.Tracks[stream.Index] = track
 	}

@@ -35,6 +35,9 @@ const (
 type SubtitleTrack struct {
 	// CuePage holds the time, duration and cluster offset of each block. It is nil if the muxer did not index them.
 	CuePage *uint32
+	// LongCues holds the blocks that a search without CuePage would miss, unless AwaitsLongCues: see Index.FindLongCues.
+	LongCues       []container.Sample `json:",omitempty"`
+	AwaitsLongCues bool               `json:",omitempty"`
 	// Compression is the ContentCompression element, or nil.
 	Compression []byte
 }
@@ -101,6 +104,11 @@ func (i *Index) findSubtitleExcerpt(
 		}
 	default:
 		err = search.addUnindexedBlocks(offset)
+		for _, cue := range track.Subtitles.LongCues {
+			if cue.PTS <= search.end && cue.PTS+cue.Duration > search.start {
+				search.samples = append(search.samples, cue)
+			}
+		}
 	}
 	slices.SortFunc(search.samples, func(a, b container.Sample) int { return cmp.Compare(a.Offset, b.Offset) })
 	return &container.Excerpt{

@@ -1,0 +1,51 @@
+package ffmpeg
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/matroska"
+	"github.com/dimora/playhead/internal/source"
+)
+
+func (d *titleData) awaitsLongCues() bool { return d.Matroska != nil && d.Matroska.AwaitsLongCues() }
+
+// findLongCues lists the Matroska subtitles without cue points that a seek would miss. It leaves a large source to an audit.
+func (p *titleProbe) findLongCues() error {
+	if !p.data.awaitsLongCues() {
+		return nil
+	} else if p.readsEveryPacket || p.source.Size() <= matroska.MaxProbedCueBytes {
+		return ignoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), func() error { return nil }))
+	}
+	p.data.Description.Warnings = append(p.data.Description.Warnings, "a subtitle stream has no cue points, so a seek "+
+		"into a long subtitle can miss it until the whole source was read in the background: remux the source")
+	return nil
+}
+
+// auditLongCues fails with encoder.ErrNeedsFullProbe if a seek would miss a subtitle. It follows the audit of the video.
+func auditLongCues(ctx context.Context, job encoder.Job, data titleData, reportProgress func(time.Duration) error) error {
+	for _, current := range data.Passages {
+		if err := auditLongCues(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
+			return err
+		}
+	}
+	if !data.awaitsLongCues() {
+		return nil
+	}
+	reader := container.NewReader(source.NewReader(ctx, job.File))
+	err := data.Matroska.FindLongCues(reader, func() error { return reportProgress(job.Manifest.Duration) })
+	if data.Matroska.HasLongCues() {
+		return fmt.Errorf("%w: a subtitle without a cue point lasts beyond the search of a seek", encoder.ErrNeedsFullProbe)
+	}
+	return err
+}
+
+func (r *review) checkLongCues(context.Context) error {
+	if index := r.current.data.Matroska; index != nil && index.HasLongCues() {
+		return newDefect("a long subtitle without a cue point was missing after a seek")
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+# A long Matroska subtitle without a cue point was missing after a seek (partly open)
+
+**Found by** the developers (models), who had recorded it as a limit.
+
+**Symptom.** On a running cluster, a subtitle of 10 s across 115 MB, with a short one within it, was missing from its last segment.
+
+**Cause.** Without cue points, a job searches 32 MiB backwards, and further only up to the previous subtitle.
+
+**Fix.** A scan of all blocks lists the subtitles that this search would miss, and the probe stores them. Up to 256 MiB, the probe runs the scan.
+For a larger source the audit does, and a title with such a subtitle gets a new version from a full probe. The review runs the same scan, or leaves it to the audit.
+
+**Open.** Above 256 MiB, a seek before the audit has ended can still miss the subtitle. The new version then discards that segment: a request 8 s after the probe
+of 550 MB had the subtitle.
+
+**Rejected.** Making each subtitle segment wait for the audit. No cheap evidence tells which titles have such a subtitle, so every seek in every
+large file without subtitle cue points would wait for a read of all bytes before it.
+
+**Cost.** A source over 32 MiB whose subtitles have no cue points is read once more as a whole. Not measured.
+
+**Test.** TestLongSubtitleWithoutCuePointsInALargeSource. TestBoundedSearchesOfALargeSourceAreWarnings no longer expects a warning for 41 MB, which the probe now scans.
