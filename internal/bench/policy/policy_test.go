@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/bench/report"
@@ -193,4 +194,20 @@ func fitTrace(config *simulator.Config, build func(viewerCount int) *trace.Trace
 		limit *= 2
 	}
 	config.Trace = build(max(sort.Search(limit, func(index int) bool { return isRejected(index + 1) }), 1))
+}
+
+func TestAWorkerThatFailsLateInAnEncodeMakesNoSegmentLate(t *testing.T) {
+	replayed := parseTrace(t, `{"at_s": 2, "viewer": 1, "title": "synthetic-9", "rendition": "1080p", "rate": 0}
+		{"at_s": 12, "viewer": 1}`)
+	for _, workerCount := range []int{5, 7} {
+		for _, kind := range []string{simulator.FaultPause, simulator.FaultKill} {
+			for at := 2100 * time.Millisecond; at < 3800*time.Millisecond; at += 100 * time.Millisecond {
+				for _, failedCount := range []float64{1, 2} {
+					config := buildConfig(t, replayed, Config{Name: Deadline, SchedulerCount: 1}, workerCount)
+					config.Faults = []simulator.Fault{{Kind: kind, Share: failedCount / float64(workerCount), At: at, Duration: time.Minute}}
+					assert.Less(t, simulate(t, config).MustWait.Max, 3.0, "%s of %g of %d workers at %s", kind, failedCount, workerCount, at)
+				}
+			}
+		}
+	}
 }

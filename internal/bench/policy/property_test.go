@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/segment"
@@ -92,6 +93,28 @@ func (c cohort) generateLines(random *rand.Rand, viewerIndex int) []trace.Line {
 	return append(lines, trace.Line{AtSeconds: &end, Viewer: new(float64(viewerIndex)), End: trace.EndClose})
 }
 
+// buildShape returns a random cluster with the most random traffic that P4 covers.
+func buildShape(t *testing.T, seed uint64, slowRatio float64) (config simulator.Config, description string) {
+	random := rand.New(rand.NewPCG(seed, math.MaxUint64))
+	workerCount, schedulerCount := int(math.Round(20*math.Pow(40, random.Float64()))), 1+random.IntN(8)
+	config = buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: schedulerCount}, workerCount)
+	config.GatewayCount, config.DemandDelay = 1+random.IntN(3), pickOne(random, 0, 20*time.Millisecond)
+	config.Cluster.Encoder.FakeSlowRatio = slowRatio
+	steady := drawCohort(random, false)
+	cohorts := []cohort{steady, steady, steady, drawCohort(random, false), drawCohort(random, true), drawCohort(random, true)}
+	cohorts = cohorts[:3+random.IntN(4)]
+	fitTrace(&config, func(viewerCount int) *trace.Trace {
+		lines := createSession(viewerCount, shapeEndSeconds, shapeEndSeconds, 0, 0)
+		for index := range viewerCount {
+			lines = append(lines, cohorts[index%len(cohorts)].generateLines(rand.New(rand.NewPCG(seed, uint64(index))), index)...)
+		}
+		return buildTrace(t, lines)
+	}, func(work *report.MustWork) bool {
+		return work.ComputePeakLoad() < 0.9 && work.ComputeBurstOverload() == 0
+	})
+	return config, fmt.Sprintf("%d workers, %d schedulers, cohorts %v", workerCount, schedulerCount, cohorts[2:])
+}
+
 func TestNoSegmentIsLateBelowCapacity(t *testing.T) {
 	seeds := slices.Clone(regressionSeeds)
 	for offset := range *seedCount {
@@ -101,26 +124,11 @@ func TestNoSegmentIsLateBelowCapacity(t *testing.T) {
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, math.MaxUint64))
-			workerCount, schedulerCount := int(math.Round(20*math.Pow(40, random.Float64()))), 1+random.IntN(8)
-			config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: schedulerCount}, workerCount)
-			config.GatewayCount, config.DemandDelay = 1+random.IntN(3), pickOne(random, 0, 20*time.Millisecond)
-			steady := drawCohort(random, false)
-			cohorts := []cohort{steady, steady, steady, drawCohort(random, false), drawCohort(random, true), drawCohort(random, true)}
-			cohorts = cohorts[:3+random.IntN(4)]
-			fitTrace(&config, func(viewerCount int) *trace.Trace {
-				lines := createSession(viewerCount, shapeEndSeconds, shapeEndSeconds, 0, 0)
-				for index := range viewerCount {
-					lines = append(lines, cohorts[index%len(cohorts)].generateLines(rand.New(rand.NewPCG(seed, uint64(index))), index)...)
-				}
-				return buildTrace(t, lines)
-			}, func(work *report.MustWork) bool {
-				return work.ComputePeakLoad() < 0.9 && work.ComputeBurstOverload() == 0
-			})
+			config, description := buildShape(t, seed, 0)
 			result := simulate(t, config)
 			t.Logf("slowest waits: %+v", result.SlowestWaits[:min(len(result.SlowestWaits), 3)])
-			require.Zero(t, result.MustLateCount, "%d workers, %d schedulers, peak load %.2f, longest wait %.2f s, cohorts %v",
-				workerCount, schedulerCount, result.PeakLoad, result.MustWait.Max, cohorts[2:])
+			require.Zero(t, result.MustLateCount,
+				"peak load %.2f, longest wait %.2f s, %s", result.PeakLoad, result.MustWait.Max, description)
 		})
 	}
 }

@@ -29,6 +29,7 @@ func (t *leaseTable) expireLeases(silent *worker) {
 	t.pool.rankWorker(silent)
 	for _, held := range slices.Backward(silent.leases) {
 		if silent.silentTicks > leaseTicks || t.isUrgent(held) {
+			held.markInterrupted()
 			t.revokeLease(held, held.nextIndex+1)
 			t.statistics.ExpiredLeaseCount++
 		}

@@ -26,10 +26,14 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 
 // computeMaxPartCount lets all segments of a must window find workers, with priority for the first.
 func (p *claimPlanner) computeMaxPartCount(first *cursor) int {
+	count := len(p.pool.targets) / 4
 	if first.isBlocking() {
-		return len(p.pool.targets) / 2
+		count = len(p.pool.targets) / 2
 	}
-	return len(p.pool.targets) / 4
+	if p.isInterrupted(first) {
+		return max(count, min(len(p.pool.targets), p.slotCount, maxInterruptedPartCount))
+	}
+	return count
 }
 
 // findUnclaimedUnits returns the last unclaimed range of the cursor's segment if that is split, and otherwise all units.
@@ -95,7 +99,7 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 	}
 	computePenalty := func(cost time.Duration) float64 {
 		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft) +
-			float64(p.computeBurstExcess(first, cost))
+			float64(p.computeBurstExcess(first, cost)) + p.computeInterruptionPenalty(first, cost)
 	}
 	best := partition{last: units, count: 1}
 	best.totalCost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: units}, holder)

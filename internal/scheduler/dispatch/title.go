@@ -82,6 +82,8 @@ type pendingSegment struct {
 	// split is nil unless the segment is encoded in parts. hasSplitFailed prevents another split.
 	split          *split
 	hasSplitFailed bool
+	// isInterrupted means that a worker was lost while it encoded or published the segment.
+	isInterrupted bool
 }
 
 func (t *title) isSchedulable() bool { return t.hasSnapshot && !t.isRetired }

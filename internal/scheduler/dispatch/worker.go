@@ -118,7 +118,7 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 	}
 	for len(removed.leases) > 0 {
 		held := removed.leases[0]
-		if !held.Part.IsWhole() {
+		if held.markInterrupted(); !held.Part.IsWhole() {
 			d.leases.recordLostPart(held)
 		}
 		d.leases.removeLease(held)
