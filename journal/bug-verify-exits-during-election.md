@@ -12,3 +12,7 @@ admin request first passes a barrier, and a listing that is repeated skips what 
 **Cost.** Without a quorum, a command fails after 10 s instead of at once.
 
 **Test.** TestAdminRequestsSurviveACutOfOneNode, TestListingVisitsEachEntryOnceIfItsNodeFails.
+
+**Second cause.** At a load average above 80, 2 of 300 runs still failed, with `segments failed the audit`. Three more series did not repeat it. One
+unanswered read of a holder without a stream made a segment count as at risk, which fits, but is not shown to be the cause. A holder now counts as down
+only after 3 s without an answer, so `verify` takes that much longer while a node is down. TestAuditWaitsOutABriefAbsenceOfAHolder shows it.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -74,6 +75,22 @@ func TestAdminRequestsSurviveACutOfOneNode(t *testing.T) {
 			c.waitUntil(func() bool { return c.getStatus().SegmentCount == 0 }, "the status has the count of the newest index")
 		})
 	}
+}
+
+func TestAuditWaitsOutABriefAbsenceOfAHolder(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishToAllNodes(5, 300_000)
+	follower := c.listLeaderFirst()[1]
+	stopNodes(follower)
+	atRiskCounts := make(chan int64, 1)
+	go func() {
+		audit, err := c.client.Verify(c.ctx, &storepb.TitleSelector{}, 1)
+		assert.NoError(t, err)
+		atRiskCounts <- audit.AtRiskCount + audit.UncheckedCount
+	}()
+	time.Sleep(300 * time.Millisecond)
+	startNodes(follower)
+	require.Zero(t, <-atRiskCounts)
 }
 
 func TestListingVisitsEachEntryOnceIfItsNodeFails(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/dimora/playhead/internal/store/data/erasure"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	verifyConcurrency  = 16
 	maxListedFindings  = 100
 	maxCachedPackPolls = 1024
+	// A node counts as down once it has returned no shard for minDownTime. Until then, reads are repeated.
+	minDownTime, readRetryDelay = 3 * time.Second, 100 * time.Millisecond
 )
 
 // Audit is the result of Verify.
@@ -112,6 +115,8 @@ type verifier struct {
 	packPolls *otter.Cache[model.PackName, transport.ColdObjectPoll]
 	mutex     sync.Mutex
 	audit     Audit
+	// downSince holds, by node ID, the start of the node's current run of unanswered reads.
+	downSince [model.MaxNodeCount + 1]time.Time
 }
 
 func (v *verifier) checkEntry(ctx context.Context, entry model.Entry) error {
@@ -221,12 +226,31 @@ func (v *verifier) inspectPackedObject(ctx context.Context, packed model.Entry) 
 	return finding
 }
 
+// recordAnswers reports whether read lacks the answer of a holder that does not count as down yet.
+func (v *verifier) recordAnswers(entry model.Entry, read transport.ShardAudit) (needsRetry bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, holder := range entry.Placement.Holders {
+		since := &v.downSince[holder.Node]
+		if !read.Unanswered.Contains(holder.Node) {
+			*since = time.Time{}
+			continue
+		}
+		*since = cmp.Or(*since, time.Now())
+		needsRetry = needsRetry || time.Since(*since) < minDownTime
+	}
+	return needsRetry
+}
+
 func (v *verifier) inspectShards(ctx context.Context, entry model.Entry) Finding {
 	dataShardCount := int(entry.Placement.DataShardCount)
 	finding := Finding{
 		Key: entry.Key.String(), IntactNodes: []int{}, RequiredCount: dataShardCount + v.audit.FaultTolerance, size: entry.Size,
 	}
 	read := v.client.pool.ReadAllShards(ctx, entry)
+	for v.recordAnswers(entry, read) && wait.Sleep(ctx, readRetryDelay) == nil {
+		read = v.client.pool.ReadAllShards(ctx, entry)
+	}
 	data, err := erasure.Decode(slices.Clone(read.Shards), dataShardCount, entry.Size)
 	if err == nil && segment.ComputeDigest(data) != entry.Digest {
 		data, err = v.client.pool.ReadObject(ctx, entry)

@@ -13,6 +13,8 @@ type ShardAudit struct {
 	Shards [][]byte
 	// BusyCount holders are reachable, but have neither returned their shard nor reported it missing.
 	BusyCount int
+	// Unanswered holds those holders and the unreachable ones, unless they are lost.
+	Unanswered model.NodeSet
 	// IsDestroyed has the meaning of model.ErrDestroyed. A shard behind an I/O error does not count as gone.
 	IsDestroyed bool
 }
@@ -30,6 +32,9 @@ func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) ShardAudit 
 	for offset, member := range read.Members {
 		if !hasAnswered[offset] && member.GetReachableState() != nil {
 			audit.BusyCount++
+		}
+		if !hasAnswered[offset] && !member.IsLost {
+			audit.Unanswered |= model.NewNodeSet(member.ID)
 		}
 	}
 	return audit
