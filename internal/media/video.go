@@ -44,6 +44,8 @@ type Video struct {
 	FieldOrder string `json:",omitempty"`
 	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
 	HasUnorderedTimestamps bool `json:",omitempty"`
+	// SlideDuration is the constant distance of such frames, if that exceeds SourceFrameDuration.
+	SlideDuration time.Duration `json:",omitempty"`
 	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.
 	UntimedFrameCount int `json:",omitempty"`
 	// HasUnindexedInheritedSets replaces InheritedSets for video in which only ffmpeg can seek, so no seek is safe.
@@ -110,6 +112,11 @@ func (v *Video) IsStandardDefinition() bool {
 // frame gets the DTS of the packet that flushes it from the reorder buffer.
 func (v *Video) UseDecodeTimes() {
 	v.DecoderDelay = time.Duration(v.ReorderDepth) * v.SourceFrameDuration
+}
+
+// GetCountedFrameDuration returns the duration of each frame of video that is timed by counting frames.
+func (v *Video) GetCountedFrameDuration() time.Duration {
+	return cmp.Or(v.SlideDuration, v.SourceFrameDuration)
 }
 
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.

@@ -169,6 +169,15 @@ func TestVP8TakesItsColorsFromTheContainer(t *testing.T) {
 	require.NoError(t, title.reviewProbeOfRevision2(t))
 }
 
+func TestUntaggedVP8AndTheoraAreBT601(t *testing.T) {
+	t.Parallel()
+	const options = " -vf scale=1280:720,setparams=colorspace=unknown:color_primaries=unknown:color_trc=unknown"
+	for extension, codec := range map[string]string{"webm": "libvpx -deadline realtime -b:v 1M", "ogv": "libtheora -q:v 8"} {
+		title := probeTitle(t, generateColorPart(t, extension, "BT.601", 1, "-c:v "+codec+options))
+		requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 1, 0.2126, 0.0722)
+	}
+}
+
 func generateTaggedProRes(t *testing.T) []byte {
 	return generateColorPart(t, "mov", "BT.709", 5, "-c:v prores_ks -movflags write_colr "+
 		"-bsf:v prores_metadata=colorspace=unknown:color_primaries=unknown:color_trc=unknown")

@@ -80,6 +80,10 @@ func (r *titleReader) attemptInput(in input.Input, timeRange media.TimeRange, at
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of timeRange.
 func (r *titleReader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
 	switch description, video, isVideo := r.data.Description, r.data.Description.Video, timeRange.Kind == segment.KindVideo; {
+	case description.Format == "aac" && timeRange.Stream.HasUnreliableSeeks:
+		return func(timeRange media.TimeRange) (input.Input, error) {
+			return input.BuildADTSInput(r.source, description, timeRange)
+		}
 	case timeRange.Stream.HasUnreliableSeeks,
 		isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes),
 		isVideo && video.HasUnindexedInheritedSets:

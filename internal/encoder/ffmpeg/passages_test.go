@@ -241,3 +241,21 @@ func TestJoinedMPEGRecordingsKeepTheAudioAfterTheirVideo(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordingAfterATruncatedOnePlays(t *testing.T) {
+	t.Parallel()
+	for extension, options := range map[string]string{"mkv": "", "mp4": fragmentOptions} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			options = mainOptions + "-bf 0 " + options
+			first := recordingPart{0, 8, options}.generateSource(t, extension)
+			second := recordingPart{20, 12, options}.generateSource(t, extension)
+			first = first[:len(first)*2/3]
+			firstCount := len(decodeFrameNumbers(t, probeTitle(t, first).encodeTrack(t, segment.Track360p, 4)))
+			title := probeTitle(t, slices.Concat(first, second))
+			numbers := slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 4)))
+			require.InDelta(t, firstCount+300, len(numbers), 15)
+			require.Equal(t, slices.Concat(listNumbers(0, len(numbers)-300), listNumbers(500, 800)), numbers)
+		})
+	}
+}

@@ -18,7 +18,8 @@ func (r *review) compareScans(context.Context) error {
 		return newDefect("a jump of the timestamps was missed, or a pause was removed")
 	case current == nil:
 		return nil
-	case current.HasUnorderedTimestamps != stored.HasUnorderedTimestamps || current.DecoderDelay != stored.DecoderDelay:
+	case current.HasUnorderedTimestamps != stored.HasUnorderedTimestamps || current.DecoderDelay != stored.DecoderDelay ||
+		current.SlideDuration != stored.SlideDuration:
 		return newDefect("frames were timed in decoding order")
 	case current.UntimedFrameCount != stored.UntimedFrameCount:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")

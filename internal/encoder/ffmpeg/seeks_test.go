@@ -2,10 +2,13 @@ package ffmpeg
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -70,5 +73,34 @@ func TestADPCMWithoutBlockHeadersMatchesASequentialDecode(t *testing.T) {
 	for _, extension := range []string{"avi", "mkv"} {
 		title := probeTitle(t, signal{extension: extension, options: "-c:v mpeg4 -c:a adpcm_yamaha"}.generateSource(t))
 		require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))), extension)
+	}
+}
+
+func TestSeeksInADTSWithInnerTags(t *testing.T) {
+	t.Parallel()
+	for _, sampleRate := range []int{48000, 22050} {
+		stream := recordingPart{0, 24, fmt.Sprint("-vn -c:a aac -ar ", sampleRate)}.generateSource(t, "aac")
+		// Each tag ends with the header of a frame of 8,191 bytes.
+		var tagged []byte
+		for index := 0; len(stream) > 0; index++ {
+			if index%50 == 0 {
+				tagged = append(tagged, "ID3\x04\x00\x00\x00\x00\x00\x50"...)
+				tagged = append(append(tagged, make([]byte, 0x50-7)...), 0xFF, 0xF1, stream[2], stream[3]|3, 0xFF, 0xFF, 0xFC)
+			}
+			size := container.ParseUint(stream[3:6]) >> 5 & 0x1FFF
+			tagged, stream = append(tagged, stream[:size]...), stream[size:]
+		}
+		title := probeTitle(t, tagged)
+		require.InDelta(t, 24, title.Manifest.Duration.Seconds(), 0.15)
+		title.checkTones(t)
+		sequential := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 13))
+		for index, sample := range decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1)) {
+			if math.Abs(float64(sample-sequential[index])) > maxSampleError {
+				require.Fail(t, "a seek yields another sound", "sample %d at %d Hz", index, sampleRate)
+			}
+		}
+		require.Empty(t, title.warnings.String())
+		title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].HasUnreliableSeeks = false })
+		require.ErrorContains(t, title.reviewProbeOfRevision2(t), "seeks in stream")
 	}
 }

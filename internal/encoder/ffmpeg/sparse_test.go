@@ -209,10 +209,10 @@ func TestMatroskaSubtitlesBesideSparseVideo(t *testing.T) {
 	}
 }
 
-func generateSlowSlides(t *testing.T, extension string) []byte {
+func generateSlowSlides(t *testing.T, extension, options string) []byte {
 	return generateFile(t, extension,
 		"-f lavfi -i color=s=%dx2:r=1/20:d=240,format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',"+
-			"scale=160:96:flags=neighbor,format=yuv420p %s", barCount, x264Options)
+			"scale=160:96:flags=neighbor,format=yuv420p %s %s", barCount, x264Options, options)
 }
 
 func (title *testTitle) requireSlowSlides(t *testing.T, indexes ...uint32) {
@@ -224,14 +224,28 @@ func (title *testTitle) requireSlowSlides(t *testing.T, indexes ...uint32) {
 // A remux can give reordered frames rising timestamps. Counting such frames works only at the nominal rate, here 1 fps.
 func TestCutSlidesKeepTheirTimes(t *testing.T) {
 	t.Parallel()
-	data := rewriteTrack(t, generateSlowSlides(t, "mp4"), 0, func(track *mp4.TrakBox) {
+	data := rewriteTrack(t, generateSlowSlides(t, "mp4", ""), 0, func(track *mp4.TrakBox) {
 		clear(track.Mdia.Minf.Stbl.Ctts.SampleOffset)
 		track.Edts.Elst[0].Entries[0].MediaTime = 0
 	})
-	probeTitle(t, data).requireSlowSlides(t, 3, 8)
+	probeTitle(t, data).requireSlowSlides(t, 3, 8, 15, 35, 78, 105, 115)
 }
 
 func TestSlowReorderedSlidesInAVIKeepTheirTimes(t *testing.T) {
 	t.Parallel()
-	probeTitle(t, generateSlowSlides(t, "avi")).requireSlowSlides(t, 3, 15, 35, 78, 105, 115)
+	probeTitle(t, generateSlowSlides(t, "avi", "")).requireSlowSlides(t, 3, 15, 35, 78, 105, 115)
+}
+
+func TestSlowSlidesFromAVIKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	for extension, options := range map[string]string{"mp4": "", "mov": "-g 5"} {
+		path := writeTemporaryFile(t, "slides.avi", generateSlowSlides(t, "avi", options))
+		probeTitle(t, generateFile(t, extension, "-i %s -c copy", path)).requireSlowSlides(t, 3, 15, 35, 55, 78, 105, 115)
+	}
+}
+
+func TestLateFLVAudioOutlastsTheVideo(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "flv", "-f lavfi -i color=s=64x64:d=24 -itsoffset 17 -f lavfi -i sine=d=23"))
+	require.InDelta(t, 40, title.Manifest.Duration.Seconds(), 0.2)
 }

@@ -53,11 +53,27 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 		setFrameRate(s.Description.Video, cmp.Or(report.AverageFrameRate, report.BaseFrameRate)) // The bitstream states the former.
 		return s.countFrames(ctx)
 	}
-	if mayHaveUnorderedTimestamps(report) && hasNominalRate(report, s.Description.Video) &&
-		(!isMPEGVideo || !s.Description.IsMPEG()) {
-		return s.checkTimestampOrder(ctx)
+	if !mayHaveUnorderedTimestamps(report) || isMPEGVideo && s.Description.IsMPEG() {
+		return nil
+	} else if hasNominalRate(report, s.Description.Video) {
+		return s.checkTimestampOrder(ctx, 0)
+	} else if duration := measureSlideDuration(report); duration > 0 {
+		return s.checkTimestampOrder(ctx, duration)
 	}
 	return nil
+}
+
+// measureSlideDuration returns the distance of the first frames, or 0 unless that is constant.
+func measureSlideDuration(report *streamReport) time.Duration {
+	intervals := report.listIntervals()
+	if len(intervals) < 2 || slices.Max(intervals)-slices.Min(intervals) > 2*media.TimestampPrecision {
+		return 0
+	}
+	var total time.Duration
+	for _, interval := range intervals {
+		total += interval
+	}
+	return total / time.Duration(len(intervals))
 }
 
 // mayHideContainerColors reports whether the decoder can have replaced a colour property of the container with an empty one.
@@ -139,15 +155,15 @@ func (s *streamReport) hasPredictedPackets() bool {
 
 // checkTimestampOrder decodes the first frames, whose PTS must rise. If they do not, ffmpeg
 // stamps each frame with the DTS of the packet that flushes it from the reorder buffer.
-func (s Scanner) checkTimestampOrder(ctx context.Context) error {
+func (s Scanner) checkTimestampOrder(ctx context.Context, slideDuration time.Duration) error {
 	video := s.Description.Video
 	var times []time.Duration
 	return s.scanVideo(ctx, func(frame scanRecord) {
 		presentationTime, hasPresentationTime := frame.getTime("pts_time")
 		decodeTime, hasDecodeTime := frame.getTime("pkt_dts_time")
 		if hasPresentationTime && len(times) > 0 && presentationTime < times[len(times)-1] {
-			if video.HasUnorderedTimestamps = true; hasDecodeTime {
-				video.DecoderDelay = decodeTime - video.Start - time.Duration(len(times))*video.SourceFrameDuration
+			if video.HasUnorderedTimestamps, video.SlideDuration = true, slideDuration; hasDecodeTime {
+				video.DecoderDelay = decodeTime - video.Start - time.Duration(len(times))*video.GetCountedFrameDuration()
 			}
 		}
 		times = append(times, presentationTime)

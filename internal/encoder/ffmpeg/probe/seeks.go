@@ -7,6 +7,9 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/joined"
 )
 
 // randomIndexKey starts the last element of a complete MXF file (SMPTE 377-1).
@@ -30,6 +33,10 @@ func (s Scanner) markUnreliableSeeks(ctx context.Context) error {
 		for _, audio := range description.Audio {
 			audio.HasUnreliableSeeks = strings.HasPrefix(audio.Codec, "adpcm_")
 		}
+	case "aac":
+		hasGap, err := joined.HasADTSGap(container.NewReader(s.Source))
+		description.ListMediaStreams()[0].HasUnreliableSeeks = hasGap
+		return err
 	case "avi":
 		// Only the packet at which a palette starts to apply carries it.
 		if video := description.Video; video != nil && video.PixelFormat == "pal8" && video.Codec != "png" {

@@ -22,12 +22,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		ColorSpace: report.ColorSpace, ColorPrimaries: report.ColorPrimaries, ColorTransfer: report.ColorTransfer,
 		IsFullRange: report.ColorRange == "pc",
 	}
-	// ffprobe describes the stream by the last frame that it has decoded.
-	if len(report.frames) > 0 && report.frames[0].Width > 0 && (video.Codec == "h264" || video.Codec == "hevc") {
-		first := report.frames[0]
-		video.ColorSpace, video.ColorPrimaries, video.ColorTransfer = first.ColorSpace, first.ColorPrimaries, first.ColorTransfer
-		video.HasLaterSize = first.Width != video.Width || first.Height != video.Height
-	}
+	describeFirstFrame(report, video)
 	// A capture can start in the middle of a GOP.
 	for _, packet := range report.packets {
 		if strings.HasPrefix(packet.Flags, "K") {
@@ -59,6 +54,19 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	}
 	describeOrientation(report, video)
 	return video
+}
+
+// describeFirstFrame corrects the colours of video, and sets HasLaterSize.
+func describeFirstFrame(report *streamReport, video *media.Video) {
+	// ffprobe describes the stream by the last frame that it has decoded.
+	if len(report.frames) > 0 && report.frames[0].Width > 0 && (video.Codec == "h264" || video.Codec == "hevc") {
+		first := report.frames[0]
+		video.ColorSpace, video.ColorPrimaries, video.ColorTransfer = first.ColorSpace, first.ColorPrimaries, first.ColorTransfer
+		video.HasLaterSize = first.Width != video.Width || first.Height != video.Height
+	}
+	if video.ColorSpace == "" && (video.Codec == "vp8" || video.Codec == "theora") {
+		video.ColorSpace = "bt470bg" // Both specifications have only the matrix of BT.601, at any size.
+	}
 }
 
 // firstFields maps ffprobe's field orders to the field that is displayed first.

@@ -77,7 +77,7 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		filter += ",setpts='st(0,if(N,max(ld(0),PTS),PTS))',select='st(1,max(ld(1),gt(ld(0),st(0,eq(pict_type,B)))))'"
 		start = "STARTPTS"
 	}
-	return fmt.Sprintf("%s,setpts=%s+N*%f", filter, start, video.SourceFrameDuration.Seconds()*1e6)
+	return fmt.Sprintf("%s,setpts=%s+N*%f", filter, start, video.GetCountedFrameDuration().Seconds()*1e6)
 }
 
 // MaxAspectChange is the relative change of the display aspect ratio up to which a frame is stretched, not padded.

@@ -29,7 +29,7 @@ func isEBMLHeader(data []byte) bool {
 // FindPassages returns the recordings that were joined in the source, or nil. It reads nothing of an ordinary file.
 func (m *Metadata) FindPassages(reader *container.Reader) ([]container.Passage, error) {
 	if m.segmentEnd <= reader.Size() {
-		return findLaterFiles(reader, m.segmentEnd)
+		return m.findFilesAfterSegment(reader)
 	}
 	// A live recording does not state its size.
 	if mayRestart, err := m.mayRestart(reader); !mayRestart || err != nil {
@@ -39,6 +39,22 @@ func (m *Metadata) FindPassages(reader *container.Reader) ([]container.Passage, 
 		return passages, err
 	}
 	return m.findRestarts(reader)
+}
+
+// findFilesAfterSegment is FindPassages for a declared size within the source. A truncated first file ends before that.
+func (m *Metadata) findFilesAfterSegment(reader *container.Reader) ([]container.Passage, error) {
+	start := m.segmentEnd
+	following, err := reader.ReadAtMost(start, ebmlHeaderBytes)
+	if err != nil {
+		return nil, err
+	} else if len(following) > 0 && !isEBMLHeader(following) {
+		if mayRestart, err := m.mayRestart(reader); err != nil {
+			return nil, err
+		} else if mayRestart {
+			start = m.firstCluster
+		}
+	}
+	return findLaterFiles(reader, start)
 }
 
 // findRestarts splits a segment at each keyframe of its first track that, like its successor, precedes the blocks before it.

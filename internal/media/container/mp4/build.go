@@ -24,6 +24,8 @@ const (
 	maxSampleCount = 8 << 20
 )
 
+var firstBoxTypes = []string{"ftyp", "moov", "mdat", "wide", "free"}
+
 // pageBuilder encodes samples into pages.
 type pageBuilder struct {
 	encoders   []*container.SampleEncoder
@@ -98,6 +100,8 @@ type Tables struct {
 	laterFiles   []laterFile
 	restartDelay time.Duration
 	outliers     map[fragmentID]bool
+	// truncationOffset is the start of the latest file that follows an incomplete fragment.
+	truncationOffset int64
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
@@ -113,17 +117,21 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 // readBoxes ignores the decode time of each fragment in outliers, and adds those that it finds.
 func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables, error) {
 	tables := Tables{fileSize: reader.Size(), outliers: outliers}
-	for offset := int64(0); ; {
+	for offset, fragmentOffset := int64(0), int64(0); ; {
 		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
 		if err != nil {
 			return nil, err
 		}
 		boxType, headerSize, size := parseBoxHeader(header, reader.Size()-offset)
-		if boxType == "" || offset == 0 && !slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free"}, boxType) {
+		followsFragment := boxType == "" && offset < reader.Size() && fragmentOffset > 0
+		if !followsFragment && (boxType == "" || offset == 0 && !slices.Contains(firstBoxTypes, boxType)) {
 			break
 		}
 		var payload box
 		switch {
+		case followsFragment:
+			offset, err = tables.findFileAfterTruncation(reader, fragmentOffset, offset)
+			fragmentOffset = 0
 		case boxType == "moov" && tables.builders == nil:
 			reader.PlanReads(container.Sample{Offset: offset, Size: size + firstPacketsBytes})
 			payload, err = reader.CopyRange(offset+headerSize, size-headerSize)
@@ -133,7 +141,7 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables,
 				tables.closeOpenEdits(offset + headerSize)
 			}
 		case boxType == "ftyp" && tables.builders != nil:
-			tables.laterFiles = append(tables.laterFiles, laterFile{offset: offset})
+			tables.laterFiles = append(tables.laterFiles, laterFile{offset: offset, isSeparate: offset == tables.truncationOffset})
 		case boxType == "moov" && len(tables.laterFiles) > 0:
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addLaterMovie(payload)
@@ -141,6 +149,7 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables,
 			reader.PlanReads()
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addFragment(payload, offset)
+			fragmentOffset = offset
 		}
 		if err != nil {
 			return nil, err

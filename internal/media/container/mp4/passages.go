@@ -42,6 +42,21 @@ func (t *Tables) separateLaterFile() {
 	}
 }
 
+// findFileAfterTruncation returns the offset of a file that starts within the fragment at fragmentOffset,
+// after which invalidOffset has no box. Without one, it returns the size of the source.
+func (t *Tables) findFileAfterTruncation(reader *container.Reader, fragmentOffset, invalidOffset int64) (int64, error) {
+	const contextBytes = 256
+	end := min(invalidOffset+container.MaxScannedBytes, reader.Size())
+	offset, err := reader.FindSignature(fragmentOffset+wordBytes, end, []byte("ftyp"), contextBytes, func(data []byte) bool {
+		return bytes.Contains(data, []byte("moov")) || bytes.Contains(data, []byte("mdat"))
+	})
+	if offset == end || err != nil {
+		return reader.Size(), err
+	}
+	t.truncationOffset = offset - wordBytes
+	return t.truncationOffset, nil
+}
+
 // ListPassages returns the files that were joined in the source, or nil.
 func (t *Tables) ListPassages() []container.Passage {
 	var offsets []int64
