@@ -7,8 +7,8 @@
 **Cause.** Only versions in the restored index were deleted.
 
 **Fix.** A purge by name lists the title's directories in the tier, retires each version that it finds, and deletes its objects. If the tier
-is unreachable, the purge withdraws the known versions after 3 s, and then waits. A directory or a flag still selects only titles that the
-index knows, because the tier has only hashes of names.
+is unreachable, the purge withdraws the known versions after 3 s, and then waits. For directories, see
+bug-purge-of-directory-after-restore-keeps-packs.md.
 
 **Cost.** One listing of 1/4096 of the tier's titles for each purged title.
 

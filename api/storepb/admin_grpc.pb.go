@@ -71,6 +71,7 @@ type AdminServiceClient interface {
 	// committed before the call, and has freed the space of the deleted shards.
 	WaitReclaimed(ctx context.Context, in *WaitReclaimedRequest, opts ...grpc.CallOption) (*WaitReclaimedResponse, error)
 	// ListColdVersions lists the cold tier, not the index. It returns each version of title_ids that has an object there.
+	// With title_id_prefixes, it adds the versions whose IDs have one, and those that the index lacks and whose ID is unknown.
 	ListColdVersions(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
 	// DeleteColdVersions deletes all objects of retired title versions from the cold tier.
 	DeleteColdVersions(ctx context.Context, in *RetireTitlesRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -296,6 +297,7 @@ type AdminServiceServer interface {
 	// committed before the call, and has freed the space of the deleted shards.
 	WaitReclaimed(context.Context, *WaitReclaimedRequest) (*WaitReclaimedResponse, error)
 	// ListColdVersions lists the cold tier, not the index. It returns each version of title_ids that has an object there.
+	// With title_id_prefixes, it adds the versions whose IDs have one, and those that the index lacks and whose ID is unknown.
 	ListColdVersions(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error
 	// DeleteColdVersions deletes all objects of retired title versions from the cold tier.
 	DeleteColdVersions(context.Context, *RetireTitlesRequest) (*Empty, error)

@@ -34,6 +34,7 @@ type purgeOptions struct {
 	titleParser
 	unwatchedFor                time.Duration
 	selectsUnreadable, isDryRun bool
+	includesUnnamedPacks        bool
 	segmentKeyID                string
 }
 
@@ -52,6 +53,8 @@ func newPurgeCommand() *cobra.Command {
 	flags.BoolVar(&options.selectsUnreadable, "unreadable", false,
 		"select titles with destroyed segments, and resume publishing after the loss of most disks")
 	flags.StringVar(&options.segmentKeyID, "segment-key", "", "select titles with segments under the key with this ID")
+	flags.BoolVar(&options.includesUnnamedPacks, "unnamed-packs", false,
+		"with a directory, also delete the cold tier's packs that the index lacks and that record no title name")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "list the titles without deleting them")
 	return withStoreClient(command, options.runPurge)
 }
@@ -59,6 +62,9 @@ func newPurgeCommand() *cobra.Command {
 func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
 	if o.unwatchedFor < 0 || (len(arguments) == 0 && !o.hasConditions()) {
 		return errors.New("name at least one title or directory, or give --unreadable, --segment-key or a positive --unwatched-for")
+	}
+	if o.includesUnnamedPacks && o.hasConditions() {
+		return errors.New("--unnamed-packs cannot be combined with --unreadable, --segment-key or --unwatched-for")
 	}
 	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
 		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
@@ -97,7 +103,7 @@ func (o *purgeOptions) purgeSelection(command *cobra.Command, store *admin.Clien
 		if !o.isDryRun {
 			defer time.AfterFunc(coldListingTimeout, cancel).Stop()
 		}
-		coldError = selection.addColdVersions(ctx, store)
+		coldError = selection.addColdVersions(ctx, store, o.includesUnnamedPacks)
 		cancel()
 	}
 	summary, err := printTitleUsage(command.OutOrStdout(), selection.titles)
@@ -148,7 +154,7 @@ func (o *purgeOptions) purgeTitles(
 	err = wait.NewBackoff(coldRetryDelay, coldRetryDelay).Retry(ctx, func() bool {
 		var failure error
 		if !hasColdVersions {
-			failure = selection.addColdVersions(ctx, store)
+			failure = selection.addColdVersions(ctx, store, o.includesUnnamedPacks)
 			hasColdVersions = failure == nil
 		}
 		if failure = cmp.Or(failure, store.PurgeColdVersions(ctx, selection.coldVersions)); failure != nil {

@@ -26,6 +26,10 @@ type titleSelection struct {
 	namedIDs []string
 	// unnamedTitles have no recorded ID, and may be below a directory among the arguments.
 	unnamedTitles []*storepb.TitleUsage
+	// directoryPrefixes has an ID prefix for each argument that is no stored title.
+	directoryPrefixes []string
+	// unnamedColdVersions are in the cold tier but not in the index, have no known ID, and may be below such a directory.
+	unnamedColdVersions []*storepb.TitleUsage
 	// uninspectedTitles may meet the conditions of the flags, but have segments that could not be read.
 	uninspectedTitles []*storepb.TitleUsage
 	// pinnedCount title versions were skipped because they are pinned, and possiblyPinnedCount because they have no recorded ID.
@@ -46,6 +50,11 @@ func (s titleSelection) checkComplete() error {
 	if len(s.unnamedTitles) > 0 {
 		errs = append(errs, fmt.Errorf("skipped title versions that may be in the directory, but whose names the store has not "+
 			"recorded: %s; purge each title of the directory by its name", formatTitleList(s.unnamedTitles)))
+	}
+	if len(s.unnamedColdVersions) > 0 {
+		errs = append(errs, fmt.Errorf("the cold tier has packs that may be of the directory, but that the index lacks, as after a "+
+			"restore, and that record no name: %s; purge or play their titles by name, or add --unnamed-packs to delete all of them",
+			formatTitleList(s.unnamedColdVersions)))
 	}
 	if len(s.uninspectedTitles) > 0 {
 		errs = append(errs, fmt.Errorf("skipped titles with segments that could not be read: %s; "+
@@ -110,17 +119,60 @@ func (s *titleSelection) keepListedTitles(ctx context.Context, store *admin.Clie
 	return err
 }
 
-// addColdVersions adds the versions of namedIDs that only the cold tier has.
-func (s *titleSelection) addColdVersions(ctx context.Context, store *admin.Client) error {
+// addColdVersions adds the versions of namedIDs, and those below directoryPrefixes, that only the cold tier has.
+// With includesUnnamed, it adds unnamedColdVersions too. After a failure, it can be called again.
+func (s *titleSelection) addColdVersions(ctx context.Context, store *admin.Client, includesUnnamed bool) error {
 	versions, err := store.ListColdVersions(ctx, s.namedIDs)
+	if s.addVersions(versions); err != nil || len(s.directoryPrefixes) == 0 {
+		return err
+	}
+	if versions, err = store.ListColdDirectories(ctx, s.directoryPrefixes); err != nil {
+		return err
+	}
+	ids := map[uint64]string{}
+	for _, id := range s.namedIDs {
+		ids[segment.HashTitle(id)] = id
+	}
+	for _, usage := range versions {
+		if usage.TitleId != "" {
+			ids[segment.HashTitle(usage.TitleId)] = usage.TitleId
+		}
+	}
+	var named, unnamed []*storepb.TitleUsage
+	for _, usage := range versions {
+		title, _ := segment.DecodeTitleVersion(usage.Title) // No ID has the hash of the zero version.
+		if usage.TitleId = ids[title.TitleHash]; usage.TitleId == "" {
+			unnamed = append(unnamed, usage)
+		} else {
+			named = append(named, usage)
+		}
+	}
+	s.addVersions(named)
+	isBelowDirectory := func(id string) bool {
+		return slices.ContainsFunc(s.directoryPrefixes, func(prefix string) bool { return strings.HasPrefix(id, prefix) })
+	}
+	switch {
+	case len(s.unknownIDs) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(ids)), isBelowDirectory):
+		// Every argument is a title.
+	case includesUnnamed:
+		s.addVersions(unnamed)
+	default:
+		s.unnamedColdVersions = unnamed
+	}
+	return nil
+}
+
+// addVersions adds those of versions that titles lacks to titles and coldVersions.
+func (s *titleSelection) addVersions(versions []*storepb.TitleUsage) {
 	isSelected := newVersionSet(s.titles)
 	for _, title := range versions {
-		s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(id string) bool { return id == title.TitleId })
+		s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(id string) bool {
+			return id == title.TitleId || strings.HasPrefix(title.TitleId, formatDirectoryPrefix(id))
+		})
 		if !isSelected[string(title.Title)] {
 			s.titles, s.coldVersions = append(s.titles, title), append(s.coldVersions, title)
 		}
 	}
-	return err
 }
 
 // newVersionSet returns the set of the encoded versions of titles.
@@ -170,7 +222,7 @@ func (s *titleSelection) expandIDs(ctx context.Context, store *admin.Client, ids
 			selector.TitleIdPrefixes = append(selector.TitleIdPrefixes, formatDirectoryPrefix(id))
 		}
 	}
-	if len(selector.TitleIdPrefixes) > 0 {
+	if s.directoryPrefixes = selector.TitleIdPrefixes; len(s.directoryPrefixes) > 0 {
 		if err := s.expandDirectories(ctx, store, selector, isKnown); err != nil {
 			return nil, err
 		}

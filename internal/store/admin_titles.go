@@ -171,7 +171,7 @@ func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelecto
 	}
 	visitSelected := func(title index.Title) (err error) {
 		if title.ID == "" && len(selector.TitleIdPrefixes) > 0 {
-			title.ID, err = s.findTitleID(title.TitleHash)
+			title.ID, _, err = s.index.FindTitleID(title.TitleVersion)
 		}
 		if err != nil || !s.isSelected(title, selector) {
 			return cmp.Or(err, ctx.Err())
@@ -207,18 +207,6 @@ func (s *server) visitVersion(encoded []byte, visit func(index.Title) error) err
 		return err
 	}
 	return visit(title)
-}
-
-// findTitleID returns the ID that any stored version with titleHash has recorded, or "".
-func (s *server) findTitleID(titleHash uint64) (string, error) {
-	for title, err := range s.index.ScanTitles(segment.TitleVersion{TitleHash: titleHash}) {
-		if err != nil || title.TitleHash != titleHash {
-			return "", err
-		} else if title.ID != "" {
-			return title.ID, nil
-		}
-	}
-	return "", nil
 }
 
 func (s *server) isSelected(title index.Title, selector *storepb.TitleSelector) bool {

@@ -40,18 +40,29 @@ func (s *server) ListColdVersions(selector *storepb.TitleSelector, stream storep
 	if err := s.requireQuorum(stream.Context()); err != nil {
 		return err
 	}
-	for _, id := range selector.TitleIds {
-		sizes, err := s.coldTier.ListVersions(stream.Context(), segment.HashTitle(id))
+	sendVersions := func(versions []cold.StoredVersion, err error) error {
 		if err != nil {
 			return markUnavailable(fmt.Errorf("list the cold tier: %w", err))
 		}
-		for title, size := range sizes {
-			if err := stream.Send(&storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: id, PackBytes: size}); err != nil {
+		for _, version := range versions {
+			usage := &storepb.TitleUsage{Title: version.AppendTo(nil), TitleId: version.TitleID, PackBytes: version.PackBytes}
+			if err := stream.Send(usage); err != nil {
 				return err
 			}
 		}
+		return nil
 	}
-	return nil
+	for _, id := range selector.TitleIds {
+		if err := sendVersions(s.coldTier.ListVersions(stream.Context(), id)); err != nil {
+			return err
+		}
+	}
+	if len(selector.TitleIdPrefixes) == 0 {
+		return nil
+	}
+	return sendVersions(s.coldTier.ScanVersions(stream.Context(), func(id string) bool {
+		return hasAnyPrefix(id, selector.TitleIdPrefixes)
+	}))
 }
 
 // DeleteColdVersions implements storepb.AdminServiceServer.

@@ -187,6 +187,14 @@ func (c *Client) ListColdVersions(ctx context.Context, ids []string) ([]*storepb
 	})
 }
 
+// ListColdDirectories is ListColdVersions for the title IDs that start with one of prefixes. It lists the whole tier,
+// and also returns the versions that the index lacks and whose ID is unknown.
+func (c *Client) ListColdDirectories(ctx context.Context, prefixes []string) ([]*storepb.TitleUsage, error) {
+	return c.receiveTitles(ctx, func(admin storepb.AdminServiceClient) (titleStream, error) {
+		return admin.ListColdVersions(ctx, &storepb.TitleSelector{TitleIdPrefixes: prefixes})
+	})
+}
+
 // PurgeColdVersions retires titles, and deletes all their objects from the cold tier.
 func (c *Client) PurgeColdVersions(ctx context.Context, titles []*storepb.TitleUsage) error {
 	for _, title := range titles {

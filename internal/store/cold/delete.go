@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -128,37 +127,6 @@ func (t *Tier) DeletePurgedVersion(ctx context.Context, title segment.TitleVersi
 		return fmt.Errorf("title version %s is not retired", title.Version)
 	}
 	return t.deletePendingObjects(ctx, index.BeginPack{PackName: model.PackName{Title: title}})
-}
-
-// ListVersions returns the size of the objects of each version of the title with titleHash that has any in the tier.
-func (t *Tier) ListVersions(ctx context.Context, titleHash uint64) (map[segment.TitleVersion]int64, error) {
-	sizes := map[segment.TitleVersion]int64{}
-	if !t.IsInUse() || (t.isNeverShared() && t.isConfiguredOnMinority()) {
-		return sizes, nil
-	}
-	parent := path.Dir(t.formatTitleDirectory(segment.TitleVersion{TitleHash: titleHash}))
-	return sizes, t.callWhileMounted(ctx, deletionTimeout, func(ctx context.Context) error {
-		if err := t.checkSharedLocation(); err != nil {
-			return err
-		}
-		for directory, err := range t.listDirectory(ctx, parent) {
-			if err != nil {
-				return err
-			}
-			versionText, hasHash := strings.CutPrefix(strings.TrimSuffix(directory.Name, "/"), fmt.Sprintf("%016x-", titleHash))
-			version, err := segment.ParseVersion(versionText)
-			if !hasHash || err != nil {
-				continue
-			}
-			title := segment.TitleVersion{TitleHash: titleHash, Version: version}
-			for entry, err := range t.listDirectory(ctx, t.formatTitleDirectory(title)) {
-				if sizes[title] += entry.Size; err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
 }
 
 // deleteObjects deletes a pack and any partial upload of it. For the ID 0, it deletes all objects of the title version.

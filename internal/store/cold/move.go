@@ -124,7 +124,11 @@ func (t *Tier) listEntriesToMove(planned candidate) (entries []model.Entry, err 
 
 // movePack returns nil too if a purge or another move came first.
 func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
-	pack, encodedTable := encodeTable(model.PackName{Title: entries[0].Key.Title, ID: rand.Uint64() | 1}, entries)
+	titleID, _, err := t.index.FindTitleID(entries[0].Key.Title)
+	if err != nil {
+		return err
+	}
+	pack, encodedTable := encodeTable(model.PackName{Title: entries[0].Key.Title, ID: rand.Uint64() | 1}, titleID, entries)
 	t.movingPacks.Store(pack.PackName, nil)
 	defer t.movingPacks.Delete(pack.PackName)
 	state := t.index.GetState()
@@ -136,7 +140,7 @@ func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 	failpoint.PauseIfArmed(failpoint.PackBeginHook)
 	commit := index.CommitPack{PackRecord: index.NewPackRecord(pack, entries), TierID: state.ColdTier.ID}
 	timeout := minUploadTimeout + time.Duration(pack.Size)*uploadTimeoutPerByte
-	err := t.callWhileReachable(ctx, timeout, func(ctx context.Context) error {
+	err = t.callWhileReachable(ctx, timeout, func(ctx context.Context) error {
 		return t.uploadPack(ctx, commit, encodedTable, entries)
 	})
 	if err == nil {

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -11,7 +12,11 @@ import (
 
 // A pack is a table, followed by the stored bytes of its objects in the same order.
 // The table is packMagic, and for each object its key, digest, size and attributes.
+// An optional first row has the zero key, no bytes, and the title ID as its provenance. No reader looks up that key.
 const packMagic = "playhead-pack-1\n" // It ends with the version of the format.
+
+// maxTitleRowEnd exceeds the offset at which the row of the longest title ID ends.
+const maxTitleRowEnd = 3*segment.MaxTitleNameBytes + 256
 
 // tableRow locates one object in its pack.
 type tableRow struct {
@@ -27,9 +32,29 @@ func appendRow(buffer []byte, entry model.Entry) []byte {
 	return model.AppendAttributes(buffer, entry.IsSealed, entry.Provenance)
 }
 
-// encodeTable returns the description and the table of a pack that holds entries.
-func encodeTable(name model.PackName, entries []model.Entry) (model.Pack, []byte) {
+// readRow reverses appendRow, for the object at offset in pack.
+func readRow(input *codec.Decoder, pack *model.Pack, offset int) model.Entry {
+	entry := pack.NewEntry(input.ReadKey())
+	entry.Digest, entry.Size = input.ReadDigest(), int(input.ReadAtMost(uint64(max(pack.Size-offset, 0))))
+	entry.IsSealed, entry.Provenance = model.ReadAttributes(input)
+	return entry
+}
+
+// decodeTitleID returns the title ID in the first maxTitleRowEnd bytes of a pack, or "" unless it has titleHash.
+func decodeTitleID(prefix []byte, titleHash uint64) string {
+	rows, hasMagic := bytes.CutPrefix(prefix, []byte(packMagic))
+	if id := string(readRow(codec.NewDecoder(rows), &model.Pack{}, 0).Provenance); hasMagic && segment.HashTitle(id) == titleHash {
+		return id
+	}
+	return ""
+}
+
+// encodeTable returns the description and the table of a pack that holds entries. titleID may be empty.
+func encodeTable(name model.PackName, titleID string, entries []model.Entry) (model.Pack, []byte) {
 	encoded, dataBytes := []byte(packMagic), 0
+	if titleID != "" {
+		encoded = appendRow(encoded, model.Entry{Provenance: []byte(titleID)})
+	}
 	for _, entry := range entries {
 		encoded, dataBytes = appendRow(encoded, entry), dataBytes+entry.Size
 	}
@@ -49,9 +74,7 @@ func decodeTable(pack model.Pack, encoded []byte) (table, error) {
 	}
 	rows := table{}
 	for offset := pack.TableSize; input.Len() > 0; {
-		entry := pack.NewEntry(input.ReadKey())
-		entry.Digest, entry.Size = input.ReadDigest(), int(input.ReadAtMost(uint64(max(pack.Size-offset, 0))))
-		entry.IsSealed, entry.Provenance = model.ReadAttributes(input)
+		entry := readRow(input, &pack, offset)
 		rows[entry.Key] = tableRow{entry: entry, offset: offset}
 		offset += entry.Size
 	}

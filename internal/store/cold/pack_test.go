@@ -3,6 +3,7 @@ package cold
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ var testEntries = []model.Entry{
 }
 
 func TestTableHasFormat1(t *testing.T) {
-	pack, encoded := encodeTable(model.PackName{}, testEntries)
+	pack, encoded := encodeTable(model.PackName{}, "", testEntries)
 	require.Equal(t, slices.Concat([]byte("playhead-pack-1\n"),
 		make([]byte, 21), []byte{1, 7}, make([]byte, 31), []byte{0xac, 2, 1},
 		make([]byte, 21), []byte{2}, make([]byte, 32), []byte{5, 2, 1, 'p'}), encoded)
@@ -35,8 +36,19 @@ func TestTableHasFormat1(t *testing.T) {
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 
+func TestTitleIDIsAnEmptyRowOfFormat1(t *testing.T) {
+	id := segment.EncodeTitleID(strings.Repeat(" ", segment.MaxTitleNameBytes))
+	pack, encoded := encodeTable(model.PackName{}, id, testEntries)
+	rows, err := decodeTable(pack, encoded)
+	require.NoError(t, err)
+	require.Equal(t, pack.TableSize, rows[testEntries[0].Key].offset)
+	require.Equal(t, id, decodeTitleID(encoded[:min(len(encoded), maxTitleRowEnd)], segment.HashTitle(id)))
+	require.Empty(t, decodeTitleID(encoded, segment.HashTitle("another title")))
+	require.Empty(t, decodeTitleID(encoded[:100], segment.HashTitle(id)))
+}
+
 func FuzzDecodeTable(f *testing.F) {
-	_, seed := encodeTable(model.PackName{}, testEntries)
+	_, seed := encodeTable(model.PackName{}, "a", testEntries)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		pack := model.Pack{Size: len(encoded) + 305, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded)}

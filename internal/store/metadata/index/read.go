@@ -55,14 +55,47 @@ func (x *Index) GetTitle(version segment.TitleVersion) (title Title, err error) 
 	return title, err
 }
 
-// HasRetiredVersion reports whether any version of the title with titleHash has been retired.
-func (x *Index) HasRetiredVersion(titleHash uint64) (isFound bool, err error) {
-	bounds := &pebble.IterOptions{
+// FindTitleID returns the ID that version, or another stored or retired version with its hash, has recorded, or "".
+// If it is "", isStored reports whether version has entries.
+func (x *Index) FindTitleID(version segment.TitleVersion) (id string, isStored bool, err error) {
+	err = x.read(func(db *pebble.DB) error {
+		title, err := getTitle(db, version)
+		if id = title.ID; id != "" || err != nil {
+			return err
+		}
+		return useIterator(db, newHashIterOptions(version.TitleHash), func(iterator *pebble.Iterator) error {
+			for iterator.First(); iterator.Valid() && id == ""; {
+				isRetired := isAtTombstone(iterator)
+				if isRetired {
+					id = string(iterator.Value())
+				}
+				other, err := skipTitle(iterator)
+				if err == nil && !isRetired {
+					title, err = getTitle(db, other)
+					id, isStored = title.ID, isStored || other == version
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	return id, isStored, err
+}
+
+// newHashIterOptions bounds an iterator to the versions with titleHash.
+func newHashIterOptions(titleHash uint64) *pebble.IterOptions {
+	return &pebble.IterOptions{
 		LowerBound: encodeTombstoneKey(segment.TitleVersion{TitleHash: titleHash}),
 		UpperBound: encodeTitleEnd(segment.TitleVersion{TitleHash: titleHash, Version: math.MaxUint64}),
 	}
+}
+
+// HasRetiredVersion reports whether any version of the title with titleHash has been retired.
+func (x *Index) HasRetiredVersion(titleHash uint64) (isFound bool, err error) {
 	err = x.read(func(db *pebble.DB) error {
-		return useIterator(db, bounds, func(iterator *pebble.Iterator) error {
+		return useIterator(db, newHashIterOptions(titleHash), func(iterator *pebble.Iterator) error {
 			for iterator.First(); iterator.Valid() && !isFound; iterator.Next() {
 				isFound = isAtTombstone(iterator)
 			}
