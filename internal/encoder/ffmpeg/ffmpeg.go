@@ -122,7 +122,10 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (result encoder.Probe, err error) {
 	ctx = process.MarkConfidential(ctx, file.IsEncrypted())
 	err = e.runDiagnosed(ctx, func() error {
-		result, err = e.probeFile(ctx, title, file)
+		recorder := &unreadRecorder{File: file}
+		if result, err = e.probeFile(ctx, title, recorder); err != nil {
+			result, err = e.probeReadablePrefix(ctx, title, recorder, err)
+		}
 		return err
 	})
 	return result, err
@@ -148,6 +151,10 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	}
 	if err != nil {
 		return err
+	}
+	job, suffixErr := reader.data.Suffix.limitJob(job)
+	if suffixErr != nil && job.Segments.IsEmpty() {
+		return suffixErr
 	}
 	reader.data.startAudit(job)
 	reader.adaptToRunner(e.runner)
@@ -177,7 +184,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if err != nil {
 		return fmt.Errorf("encode segment %d of track %s: %w", transcodeJob.Segments.Start, job.Track, err)
 	}
-	return nil
+	return suffixErr
 }
 
 func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {

@@ -46,6 +46,8 @@ type titleData struct {
 	SidecarPages []uint32 `json:",omitempty"`
 	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
 	UnreadRanges []source.Range `json:",omitempty"`
+	// Suffix is set if Passages covers only the bytes before such a range.
+	Suffix *unreadableSuffix `json:",omitempty"`
 }
 
 // getIndex returns an index that has no stream if the container is not indexed.

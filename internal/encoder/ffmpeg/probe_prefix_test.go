@@ -1,0 +1,95 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// gappedFile fails each read that touches one of gaps.
+type gappedFile struct {
+	source.File
+	gaps []source.Range
+}
+
+func (f gappedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	for index, gap := range f.gaps {
+		if offset < gap.End && gap.Start < offset+int64(len(buffer)) {
+			return 0, problem.Errorf(problem.SourceDamaged, "chunk %d is missing", index)
+		}
+	}
+	return f.File.ReadAt(ctx, buffer, offset)
+}
+
+func TestSegmentsBeforeAMissingChunkPlayWithoutAnIndex(t *testing.T) {
+	t.Parallel()
+	for _, format := range []signal{
+		{extension: "ts"}, {extension: "flv", options: "-c:a aac"}, {extension: "mkv", options: "-live 1"},
+		{extension: "mp4", options: "-c:a aac -movflags frag_keyframe+empty_moov"},
+	} {
+		t.Run(format.extension, func(t *testing.T) {
+			t.Parallel()
+			data := generateLargeSource(t, format.extension, format.options, 40)
+			intact, title, size := probeTitle(t, data), newTestTitle(t, data), int64(len(data))
+			file := gappedFile{title.file, []source.Range{{Start: size * 6 / 10, End: size * 7 / 10}, {Start: size * 9 / 10, End: size}}}
+			var err error
+			title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, file)
+			require.NoError(t, err)
+			require.InDelta(t, 40, title.Manifest.Duration.Seconds(), 4)
+			require.Contains(t, title.Manifest.Warnings[len(title.Manifest.Warnings)-1], "is missing")
+			for _, track := range []segment.Track{segment.Track360p, firstAudioTrack} {
+				var played [][]byte
+				job := title.newJob(track, 0, title.Manifest.SegmentCount())
+				job.File = file
+				err = title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
+					played = append(played, data)
+					return nil
+				})
+				require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
+				require.ErrorContains(t, err, "chunk 0 is missing")
+				require.GreaterOrEqual(t, len(played), 8, "the first gap starts at 24 s")
+				expected, err := intact.encodeRun(t, track, 0, uint32(len(played)))
+				require.NoError(t, err)
+				if track == segment.Track360p {
+					require.True(t, slices.EqualFunc(expected, played, bytes.Equal), "the video differs from that of the intact source")
+					continue
+				}
+				decodeAudio := func(decoded *testTitle, segments [][]byte) []float32 {
+					return decodeSamples(t, slices.Concat(decoded.Manifest.FindTrack(track).InitSegment, slices.Concat(segments...)))
+				}
+				require.InDeltaSlice(t, decodeAudio(intact, expected), decodeAudio(title, played), 0.02)
+			}
+			_, err = title.encodeRun(t, segment.Track360p, 15, 16)
+			require.ErrorIs(t, err, segment.ErrSuperseded, "the chunks have returned")
+		})
+	}
+}
+
+func TestAudioThatIsStoredAfterAMissingChunkIsNotPlayedAsSilence(t *testing.T) {
+	t.Parallel()
+	data := generateLargeSource(t, "ts", "", 40)
+	size := int64(len(data))
+	const packetBytes, audioID = 188, 0x101
+	for offset := size * 3 / 10 / packetBytes * packetBytes; offset < size*6/10; offset += packetBytes {
+		if id := data[offset+1 : offset+3]; binary.BigEndian.Uint16(id)&0x1FFF == audioID {
+			binary.BigEndian.PutUint16(id, 0x1FFF) // The prefix lacks the audio from 12 s on.
+		}
+	}
+	title := newTestTitle(t, data)
+	file := gappedFile{title.file, []source.Range{{Start: size * 6 / 10, End: size * 7 / 10}}}
+	var err error
+	title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, file)
+	require.NoError(t, err)
+	job := title.newJob(firstAudioTrack, 7, 8)
+	job.File = file
+	err = title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
+}
