@@ -21,8 +21,12 @@ GCM chunks have 16 MiB. Ranges of three alternating runs: the first request of t
 |---|---|---|
 | Default MP4, GCM | 0.17-0.25 s, 0.20-0.22 s, 45 | 0.27-0.30 s, 0.19-0.29 s, 90 |
 | MP4 with sets only in its first packet, GCM (held) | 0.18-0.19 s, 0.21-0.25 s, 45 | 0.37-0.48 s, 4.7-4.8 s, 158 |
+| Default Matroska, age | 0.11-0.12 s, 0.18-0.23 s, 5 | 0.23-0.25 s, 0.20-0.22 s, 35 |
+| Default MPEG-TS, GCM | 3.9-4.4 s, 0.36-0.49 s, 1,406 | 4.1-4.6 s, 0.31-0.53 s, 1,443 |
+| MPEG-TS with sets only in its first packet, GCM (held) | 4.1-4.3 s, 0.36-0.55 s, 1,383 | 4.4-4.6 s, 6.9-7.4 s, 2,897 |
 
-The audit's cost follows the number of keyframes, not the size; larger titles were not measured. A sealed title of up to 64 MiB is now read whole by its probe.
+With an index, the audit's cost follows the number of keyframes, and otherwise the size; larger titles were not measured. Held seeks
+exceed P4 until the audit is recorded. The samples of an MPEG-TS probe already touched nearly every chunk of this size. A sealed title of up to 64 MiB is now read whole by its probe.
 FLV and Matroska without cues are read once in the background, unless their keyframes repeat the sets.
 
 **Rejected.**
@@ -36,5 +40,6 @@ past its change is wrong until the audit supersedes the version, or while the ch
 change between keyframes; only a job that meets it supersedes the version. Nor is a container audited that has no index, is not MPEG-TS, and repeats its sets at first.
 
 **Tests.** `TestSeekToAKeyframeWithoutSetsWaitsForTheAudit`, `TestOrdinarySeekDoesNotWaitForTheAudit`, `TestAuditTrustsNoUnreadChunkAndNoHint`,
-`TestSeekPastAChunkThatTheProbeCouldNotRead`, `TestOneWorkerRepeatsTheAuditOfAKilledWorker`, `TestHeldJobFailsWithItsAudit`, `TestPendingAuditsAreBounded`.
+`TestSeekPastAChunkThatTheProbeCouldNotRead`, `TestAuditCoversEachPassageOfAJoinedSource`,
+`TestOneWorkerRepeatsTheAuditOfAKilledWorker`, `TestHeldJobFailsWithItsAudit`, `TestPendingAuditsAreBounded`.
 `TestUnrepeatedParameterSetsOfALargeTitle` expected an original and one 410 for GCM chunks. It now requires right frames from the first version.

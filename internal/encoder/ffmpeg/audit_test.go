@@ -181,3 +181,21 @@ func TestSeekPastAChunkThatTheProbeCouldNotRead(t *testing.T) {
 	_, err := title.encodeRun(t, segment.Track360p, 100, 101)
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 }
+
+func TestAuditCoversEachPassageOfAJoinedSource(t *testing.T) {
+	t.Parallel()
+	const gopCount = 12
+	first := mediatest.Splice{Codec: "h264", OtherParameters: "crf=20", GOPCount: gopCount, Start: gopCount, End: gopCount}
+	second := mediatest.Splice{
+		Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: gopCount, Start: 6, End: gopCount, RepeatCount: 1, FillerBytes: 12 << 20,
+	}
+	title := probeTitle(t, slices.Concat(first.Generate(t, "first.mkv"), second.Generate(t, "second.mkv")))
+	require.True(t, title.NeedsAudit)
+	_, _, err := title.buildAuditedSegment(t, segment.Track360p, gopCount+9)
+	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
+	require.NoError(t, err)
+	file, _, err := title.buildAuditedSegment(t, segment.Track360p, gopCount+9)
+	require.NoError(t, err)
+	require.True(t, second.MatchesGOP(t, 9, file))
+}
