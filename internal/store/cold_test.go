@@ -218,6 +218,23 @@ func TestUnmountedColdTierDestroysNothingAndDelaysAPurge(t *testing.T) {
 	c.waitForNoAdvice()
 }
 
+func TestListingDuringAnOutageOfTheColdTierIsBusy(t *testing.T) {
+	c, directory := startColdCluster(t)
+	entries := c.publishTitles("title", 1)
+	c.moveEntries(entries)
+	stopNodes(c.nodes...) // This discards the cached table of the pack.
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	startNodes(c.nodes...)
+	c.waitForAdvice("not mounted")
+	_, err := c.client.ListCompleteEntries(c.ctx, "title0", entries[0].Key.Title)
+	require.Equal(t, problem.Busy, problem.GetCode(err))
+	require.EqualError(t, err, "the cold tier is unavailable", "no node is retried")
+	hot := c.publishTitles("hot", 1)
+	listed, err := c.client.ListCompleteEntries(c.ctx, "hot0", hot[0].Key.Title)
+	require.NoError(t, err)
+	require.Len(t, listed, len(hot))
+}
+
 func TestDamagedPackIsReportedAndNeverServed(t *testing.T) {
 	c, directory := startColdCluster(t)
 	entries := c.publishTitle("a", 1)

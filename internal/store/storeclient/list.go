@@ -2,8 +2,10 @@ package storeclient
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
@@ -23,10 +25,21 @@ func (c *Client) ListEntries(ctx context.Context, titleID string) ([]model.Entry
 }
 
 // ListCompleteEntries is ListEntries for one version, with all fields of packed entries. A node
-// of an earlier release lists the other versions too.
+// of an earlier release lists the other versions too. The error is problem.Busy, because it is no fault of the caller.
 func (c *Client) ListCompleteEntries(ctx context.Context, titleID string, version segment.TitleVersion) ([]model.Entry, error) {
-	return c.collectEntries(ctx,
-		&storepb.TitleSelector{TitleIds: []string{titleID}, Title: version.AppendTo(nil), NeedsCompleteEntries: true})
+	// The nodes would be retried for so long that a worker whose publish waits for the list stops taking claims.
+	isTierDown := c.HasColdTier() && c.pool.GetColdTierNodes().Reachable == 0
+	entries, err := c.collectEntries(ctx,
+		&storepb.TitleSelector{TitleIds: []string{titleID}, Title: version.AppendTo(nil), NeedsCompleteEntries: !isTierDown})
+	isPacked := func(entry model.Entry) bool { return entry.Pack != nil && entry.Key.Title == version }
+	if isTierDown && slices.ContainsFunc(entries, isPacked) {
+		return nil, problem.Errorf(problem.Busy, "the cold tier is unavailable")
+	} else if err != nil {
+		// Viewers see the returned text, and the nodes' messages name locations.
+		c.config.Logger.WarnContext(ctx, "cannot list the entries of a title", "title", titleID, "error", err)
+		return nil, problem.Errorf(problem.Busy, "%w, or cannot read its cold tier", ErrUnavailable)
+	}
+	return entries, nil
 }
 
 func (c *Client) collectEntries(ctx context.Context, selector *storepb.TitleSelector) (entries []model.Entry, err error) {
