@@ -58,7 +58,9 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 	if len(pictures) == 0 || !pictures[0].isIDR {
 		return nil, newRefusal("the keyframe at %s is not an IDR frame", convertFromVideoTicks(packets[0].PTS))
 	} else if source.CheckKeyframe != nil {
-		return pictures, source.CheckKeyframe(pictures[0].data, packets[0].Offset, convertFromVideoTicks(pictures[0].ticks))
+		if err := source.CheckKeyframe(pictures[0].data, packets[0].Offset, convertFromVideoTicks(pictures[0].ticks)); err != nil {
+			return nil, err
+		}
 	}
 	return pictures, checkOrientation(source.Description, pictures)
 }
