@@ -24,10 +24,7 @@ const (
 const header = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 
 const (
-	// peakVideoRatio is the peak segment bitrate of a rendition over its nominal one. The
-	// margin covers MP4 framing and a short last segment, which starts with a full buffer.
-	peakVideoRatio = 1.1 * float64(segment.Duration+segment.RateBufferDuration) / float64(segment.Duration)
-	// peakAudioRatio is the same for encoded audio. Noise and pulses reach 1.2.
+	// peakAudioRatio is segment.PeakVideoRatio for encoded audio. Noise and pulses reach 1.2.
 	peakAudioRatio = 1.5
 	// minTargetDuration is twice the longest wait for a must segment, because AVPlayer
 	// abandons a request after about one target duration: see journal/playlist-attributes.md.
@@ -106,7 +103,7 @@ func estimateAverageBitrate(manifest *segment.Manifest, variant *segment.TrackIn
 
 // computePeakBitrate returns an upper bound of the peak segment bit rate of RFC 8216.
 func computePeakBitrate(track *segment.TrackInfo) int {
-	ratio := peakVideoRatio
+	ratio := segment.PeakVideoRatio
 	if track.Track.Kind() == segment.KindAudio {
 		ratio = peakAudioRatio
 	}

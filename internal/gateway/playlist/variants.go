@@ -16,13 +16,6 @@ const (
 	SelectEncoded Selection = "encoded.m3u8"
 )
 
-const (
-	// maxRenditionShare is the highest nominal bit rate, relative to the original's average, that is worth an encode.
-	maxRenditionShare = 0.75
-	// maxPixelShare is the pixel count, relative to the original's, below which the lowest rendition is always worth one.
-	maxPixelShare = 0.6
-)
-
 // listVariants returns the video tracks of a playlist, with the average and peak bit rates to declare.
 // Players start with the first, and then prefer the highest bandwidth.
 func listVariants(manifest *segment.Manifest, selection Selection) []segment.TrackInfo {
@@ -45,11 +38,9 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	case manifest.Original.IsStandalone, manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
 		return renditions
 	}
-	// A much smaller picture needs less bandwidth than its source, even where the rate cap would allow more.
-	if lowest := &renditions[0]; float64(lowest.Width*lowest.Height) < maxPixelShare*float64(original.Width*original.Height) ||
-		isCappedBelow(manifest, lowest.Track, original) {
-		lowest.BitsPerSecond = min(lowest.BitsPerSecond, int(maxRenditionShare*float64(original.BitsPerSecond)))
-		lowest.PeakBitsPerSecond = min(lowest.PeakBitsPerSecond, original.PeakBitsPerSecond-1)
+	if peak, lowest := manifest.FindLowestRenditionPeak(), &renditions[0]; peak > 0 {
+		lowest.BitsPerSecond = min(lowest.BitsPerSecond, original.ComputeWorthwhileBitrate())
+		lowest.PeakBitsPerSecond = min(lowest.PeakBitsPerSecond, peak)
 	}
 	variants := []segment.TrackInfo{*original}
 	for offset, rendition := range renditions {
@@ -61,7 +52,7 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	return variants
 }
 
-// isCappedBelow reports whether the nominal bit rate of rendition is within maxRenditionShare of original.
+// isCappedBelow reports whether the nominal bit rate of rendition is clearly below that of original.
 func isCappedBelow(manifest *segment.Manifest, rendition segment.Track, original *segment.TrackInfo) bool {
-	return float64(manifest.FindTrack(rendition).BitsPerSecond) <= maxRenditionShare*float64(original.BitsPerSecond)
+	return manifest.FindTrack(rendition).BitsPerSecond <= original.ComputeWorthwhileBitrate()
 }

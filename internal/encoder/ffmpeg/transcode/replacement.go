@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 // replacementProfiles maps the start of a codec string to the x264-params that keep within its profile. High needs none.
@@ -15,13 +14,8 @@ var replacementProfiles = map[string]string{"avc1.42": ":8x8dct=0:cabac=0:weight
 // EncodeReplacement is EncodeVideo for segments of segment.TrackOriginal. The frames have the stored size, colours and
 // nominal rate of the source, and carry an SPS and a PPS with parameterID.
 func EncodeReplacement(ctx context.Context, job *Job, video media.Video, parameterID int) error {
-	manifest, track := *job.Manifest, *job.getTrackInfo()
-	track.BitsPerSecond = track.PeakBitsPerSecond
-	for _, rendition := range ListRenditions(&video) {
-		track.BitsPerSecond = max(track.BitsPerSecond, rendition.BitsPerSecond)
-	}
-	manifest.Original.Tracks, video.FrameRate = []segment.TrackInfo{track}, track.FrameRate
-	job.Manifest, job.PrefersQuality = &manifest, true
+	track := job.getTrackInfo()
+	video.FrameRate, job.PrefersQuality = track.FrameRate, true
 	job.replacementParameters = formatInBandParameters(parameterID) + replacementProfiles[track.Codec[:len("avc1.42")]]
 	return EncodeVideo(ctx, job, &video)
 }

@@ -25,11 +25,12 @@ const (
 // buildVideoSettings configures x264 for the segments that the job still has.
 func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	track := j.getTrackInfo()
+	bitsPerSecond, bufferBits := j.computeRateLimit()
 	// The parts of a segment share its rate buffer, so that they have the same peak together.
-	bufferStart, bufferEnd := j.Part.Select(0, int64(computeBufferBits(track)))
+	bufferStart, bufferEnd := j.Part.Select(0, int64(bufferBits))
 	if j.selection != nil {
 		start, end := j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(j.Segments.End)
-		bufferStart, bufferEnd = 0, int64(computeBufferBits(track))*(j.selection.end-j.selection.start)/(end-start)
+		bufferStart, bufferEnd = 0, int64(bufferBits)*(j.selection.end-j.selection.start)/(end-start)
 	}
 	// x264 could choose a lower level for a smaller buffer. The codec string ends with that of the init segment.
 	level, _ := strconv.ParseUint(track.Codec[max(len(track.Codec)-2, 0):], 16, 8)
@@ -39,7 +40,7 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	}
 	parameters := fmt.Sprintf("%s:%s:scenecut=0:keyint=infinite:threads=%d:bframes=%d:level=%d:crf=23:vbv-maxrate=%d:vbv-bufsize=%d",
 		headerParameters+j.formatHeaderParameters(), speedParameters, j.countEncoderThreads(), bFrameCount, level,
-		track.BitsPerSecond/1000, (bufferEnd-bufferStart)/1000)
+		bitsPerSecond/1000, (bufferEnd-bufferStart)/1000)
 	if j.PrefersQuality {
 		parameters += ":cpu-independent=1" // The result of the AVX-512 macroblock tree is not reproducible.
 	}
@@ -52,7 +53,7 @@ func (j *Job) buildVideoSettings(hasBFrames bool) *resident.Video {
 	if !j.PrefersQuality && j.countEncoderThreads() == 1 && !hasBFrames &&
 		ComputeFrameTime(track.FrameRate, settings.FrameCount) >= minControlledDuration {
 		settings.RateControl = &ratecontrol.Controller{
-			BytesPerFrame: float64(track.BitsPerSecond) / 8 * ComputeFrameTime(track.FrameRate, 1).Seconds(),
+			BytesPerFrame: float64(bitsPerSecond) / 8 * ComputeFrameTime(track.FrameRate, 1).Seconds(),
 			BufferBytes:   float64(bufferEnd-bufferStart) / 8,
 		}
 	}

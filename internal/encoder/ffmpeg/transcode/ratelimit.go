@@ -1,0 +1,26 @@
+package transcode
+
+import (
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// replacementShare leaves a part of the original's peak to MP4 framing, parameter sets and the overshoot of x264.
+const replacementShare = 0.9
+
+// computeRateLimit returns the rate and the size of the rate buffer that keep each segment of the job within its declared peak.
+func (j *Job) computeRateLimit() (bitsPerSecond, bufferBits int) {
+	track := *j.getTrackInfo()
+	if track.Track.IsCopied() {
+		// A segment can drain the buffer, so the buffer and the rate get half of the bits of the shortest each.
+		timeline, shortest := j.Manifest.GetTimeline(&track), j.Manifest.Duration
+		for index := j.Segments.Start; index < j.Segments.End; index++ {
+			shortest = min(shortest, min(timeline.GetStart(index+1), timeline.End)-timeline.GetStart(index))
+		}
+		rate := replacementShare * float64(max(track.PeakBitsPerSecond, segment.MinEnforcedPeak)) / 2
+		return int(rate), int(rate * shortest.Seconds())
+	}
+	if peak := j.Manifest.FindLowestRenditionPeak(); peak > 0 && track.Track == j.Manifest.Tracks[0].Track {
+		track.BitsPerSecond = min(track.BitsPerSecond, int(float64(max(peak, segment.MinEnforcedPeak))/segment.PeakVideoRatio))
+	}
+	return track.BitsPerSecond, computeBufferBits(&track)
+}
