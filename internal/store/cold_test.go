@@ -108,8 +108,7 @@ func TestColdTierTakesTenTimesTheCapacityWhileMembersChange(t *testing.T) {
 }
 
 func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
-	// Several nodes move the titles of a plan in parallel, so a later one can end the shortage.
-	c := startCluster(t, 1, func(config *store.Config) { config.ColdTier, config.CapacityBytes = t.TempDir(), 2*hotCapacityBytes })
+	c, _ := startColdCluster(t)
 	watcher, events := c.startWatcher()
 	titleIDs, entries := []string{"watched", "pinned", "old", "recent"}, map[string][]model.Entry{}
 	for _, id := range titleIDs {
@@ -124,11 +123,12 @@ func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.client.ListTitles(c.ctx, &storepb.TitleSelector{MinUnwatchedUs: 1}) // It commits all watch times.
 	require.NoError(t, err)
-	// One step can move several titles, because moves continue until the freed space is reported. Package cold tests the amounts.
-	expectedOrder := []string{"old", "recent", "watched", "pinned"}
-	for percent, movedCount := uint32(40), 0; movedCount < len(expectedOrder); percent = min(percent+4, 100) {
+	// Each title takes 9% of a node, or twice that if a node was slow. So the titles move one or two at a time.
+	expectedOrder, movedCounts := []string{"old", "recent", "watched", "pinned"}, map[int]bool{}
+	for percent := uint32(40); !movedCounts[len(expectedOrder)]; percent += 4 {
 		c.setMinFreePercent(percent, "pinned")
 		time.Sleep(300 * time.Millisecond)
+		movedCount := 0
 		for offset, id := range expectedOrder {
 			if !c.isHot(entries[id][0]) {
 				movedCount = offset + 1
@@ -137,9 +137,40 @@ func TestLongestUnwatchedTitlesMoveFirstAndPinnedOnesLast(t *testing.T) {
 		for _, id := range expectedOrder[:movedCount] {
 			c.waitUntil(func() bool { return !c.isHot(entries[id][0]) }, id+" has moved too")
 		}
+		movedCounts[movedCount] = true
 	}
+	require.True(t, movedCounts[1] || movedCounts[2] || movedCounts[3], "all titles moved at once")
 	require.True(t, c.isHot(manifest))
 	c.requireDurable(21)
+}
+
+func TestSeveralNodesMoveExactlyTheLongestUnwatchedTitlesThatCoverTheExcess(t *testing.T) {
+	// Each title takes 4% of a node.
+	const titleCount, titleBytes, capacityBytes = 16, 800_000, 10_000_000
+	directory := t.TempDir()
+	configure := func(config *store.Config) { config.ColdTier, config.CapacityBytes = directory, capacityBytes }
+	runInVirtualTime(t, 3, configure, func(c *testCluster) {
+		watcher, events := c.startWatcher()
+		var entries []model.Entry
+		for number := range titleCount {
+			title := newTitle(fmt.Sprint(number))
+			entry, _, err := c.client.Publish(c.ctx, title.Key(segment.Track720p, 0), newRandomBytes(titleBytes), false)
+			require.NoError(c.t, err)
+			entries = append(entries, entry)
+			watcher.SubscribeRef(title)
+			c.receiveEvent(events, model.EventSnapshot)
+			watcher.Unsubscribe(title.TitleVersion)
+			time.Sleep(1200 * time.Millisecond) // Watch times have whole seconds.
+		}
+		for hotCount := titleCount - 2; hotCount > 0; hotCount -= 2 {
+			// Moves end 5% below the policy's limit, which is halfway between the sizes of hotCount and one more titles.
+			c.setMinFreePercent(uint32(100 - 5 - 4*hotCount - 2))
+			time.Sleep(2 * time.Second)
+			for offset, entry := range entries {
+				require.Equal(c.t, offset >= titleCount-hotCount, c.isHot(entry), "title %d with hotCount %d", offset, hotCount)
+			}
+		}
+	})
 }
 
 func TestPackedKeyStaysReadyAndKeepsItsProvenance(t *testing.T) {

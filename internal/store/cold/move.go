@@ -36,7 +36,9 @@ const (
 	minUploadTimeout     = 30 * time.Second
 	uploadTimeoutPerByte = 4 * time.Microsecond
 	// reportDelay exceeds the time in which all nodes see a change of one node's disk use.
-	reportDelay         = 2 * transport.TickInterval
+	reportDelay = 2 * transport.TickInterval
+	// maxReportAge exceeds the time from the commit of a pack until all nodes have freed its shards and reported that.
+	maxReportAge        = 5 * time.Second
 	watchRecordInterval = 10 * time.Second
 	// A title leaves a plan, which can take hours, once its watch time has risen by maxWatchTimeChange.
 	maxWatchTimeChange = time.Minute
@@ -47,19 +49,37 @@ type mover struct {
 	*Tier
 	watchRecords  rate.Sometimes
 	movesMetadata bool
+	// isInShortage is set once the excess exceeds the margin or any node commits a pack, and until the excess is gone.
+	isInShortage bool
+	// packCount is that of the index, and rose last at lastPackTime.
+	packCount    uint64
+	lastPackTime time.Time
 }
 
 func newMover(tier *Tier) *mover {
-	return &mover{Tier: tier, watchRecords: rate.Sometimes{Interval: watchRecordInterval}}
+	return &mover{
+		Tier: tier, watchRecords: rate.Sometimes{Interval: watchRecordInterval}, packCount: tier.index.GetState().ColdTier.PackCount,
+	}
+}
+
+// observePacks makes this node join in a shortage that the moves of others have already lowered below the margin.
+func (m *mover) observePacks() {
+	packCount := m.index.GetState().ColdTier.PackCount
+	if packCount > m.packCount {
+		m.isInShortage, m.lastPackTime = true, time.Now()
+	}
+	m.packCount = packCount
 }
 
 // moveExcess moves this node's share of the titles that must leave the store nodes.
 func (m *mover) moveExcess(ctx context.Context) error {
 	policy, err := m.LoadRetentionPolicy()
+	m.observePacks()
 	worst := m.findShortage(policy)
+	m.isInShortage = worst.exceedsMargin() || (m.isInShortage && worst.excessBytes > 0)
 	if err != nil || !m.isReachable() || m.Pool.GetColdTierNodes().Reachable == 0 {
 		return err
-	} else if !worst.exceedsMargin() || m.checkSharedLocation() != nil {
+	} else if !m.isInShortage || m.checkSharedLocation() != nil {
 		m.uploadFailure.Store(nil)
 		return nil
 	}
@@ -73,6 +93,12 @@ func (m *mover) moveExcess(ctx context.Context) error {
 	candidates, err := m.planMoves(ctx, policy, worst)
 	if err != nil {
 		return err
+	}
+	if len(candidates) == 0 {
+		m.isInShortage = false
+	} else if last := len(candidates) - 1; last > 0 && candidates[last].endsShortage && !worst.isUrgent {
+		// It waits for a later plan, or it could end the shortage before other nodes have begun the titles before it.
+		candidates = candidates[:last]
 	}
 	// The delay keeps the scans of a node that has nothing to move to half of a core.
 	delay := time.Since(startTime)

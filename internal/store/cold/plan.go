@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
@@ -27,6 +28,10 @@ type shortage struct {
 	capacityBytes int64
 	// excessBytes is the size of the node's shards that must be freed, with the margin.
 	excessBytes int64
+	// targetBytes is the size of its shards at which the shortage ends.
+	targetBytes int64
+	// isUrgent means that the node refuses work for lack of space.
+	isUrgent bool
 }
 
 func (s shortage) exceedsMargin() bool { return s.excessBytes > s.capacityBytes/100*marginPercent }
@@ -38,7 +43,11 @@ func (t *Tier) findShortage(policy *storepb.RetentionPolicy) (worst shortage) {
 		state := member.GetReachableState()
 		if ratio := float64(state.GetShardBytes()) / float64(state.GetCapacityBytes()); active.Contains(member.ID) &&
 			state.GetCapacityBytes() > 0 && ratio > maxRatio {
-			maxRatio, worst = ratio, shortage{member.ID, state.CapacityBytes, state.ShardBytes - state.CapacityBytes/100*targetPercent}
+			targetBytes := state.CapacityBytes / 100 * targetPercent
+			maxRatio, worst = ratio, shortage{
+				node: member.ID, capacityBytes: state.CapacityBytes, excessBytes: state.ShardBytes - targetBytes,
+				targetBytes: targetBytes, isUrgent: state.DiskLevel != storepb.DiskLevel_DISK_NORMAL,
+			}
 		}
 	}
 	return worst
@@ -51,6 +60,8 @@ type candidate struct {
 	watchedAt, shardBytes int64
 	isPinned              bool
 	includesMetadata      bool
+	// endsShortage is set for the last title of a plan that covers the excess.
+	endsShortage bool
 }
 
 func (c candidate) includesEntry(entry model.Entry) bool {
@@ -70,6 +81,7 @@ func selectCandidates(candidates []candidate, excessBytes int64) []candidate {
 	count := 0
 	for ; count < len(candidates) && excessBytes > 0; count++ {
 		excessBytes -= candidates[count].shardBytes
+		candidates[count].endsShortage = excessBytes <= 0
 	}
 	return candidates[:count]
 }
@@ -78,6 +90,8 @@ func selectCandidates(candidates []candidate, excessBytes int64) []candidate {
 type titleUsage struct {
 	title                       segment.TitleVersion
 	segmentBytes, metadataBytes int64
+	// maxAllocatedBytes bounds the disk space of both.
+	maxAllocatedBytes int64
 }
 
 // planMoves returns the titles that end the shortage. All nodes derive about the same plan.
@@ -86,8 +100,9 @@ type titleUsage struct {
 // unless the previous plan found that they take half of the capacity. Key records have no title ID, and always stay.
 func (m *mover) planMoves(ctx context.Context, policy *storepb.RetentionPolicy, worst shortage) ([]candidate, error) {
 	var candidates []candidate
-	pins, titleCount, metadataBytes := admin.NewPinSet(policy), 0, int64(0)
+	pins, titleCount, metadataBytes, maxAllocatedBytes := admin.NewPinSet(policy), 0, int64(0), int64(0)
 	err := m.visitTitleUsages(ctx, worst.node, func(usage titleUsage) error {
+		maxAllocatedBytes += usage.maxAllocatedBytes
 		if metadataBytes += usage.metadataBytes; usage.segmentBytes == 0 && !m.movesMetadata {
 			return nil
 		}
@@ -106,6 +121,10 @@ func (m *mover) planMoves(ctx context.Context, policy *storepb.RetentionPolicy, 
 		return err
 	})
 	m.movesMetadata = 2*metadataBytes > worst.capacityBytes
+	// The node's report can still include the shards of the latest packs, for which no further title must move.
+	if m.observePacks(); !worst.isUrgent && time.Since(m.lastPackTime) < maxReportAge {
+		worst.excessBytes = min(worst.excessBytes, maxAllocatedBytes-worst.targetBytes)
+	}
 	return selectCandidates(candidates, worst.excessBytes), err
 }
 
@@ -119,7 +138,11 @@ func (t *Tier) visitTitleUsages(ctx context.Context, node model.NodeID, visit fu
 		if err != nil {
 			return err
 		}
-		if record, _ := shardlog.FindRecord(entry, node); entry.Key.Track.Kind() == segment.KindMetadata {
+		record, isHeld := shardlog.FindRecord(entry, node)
+		if isHeld {
+			usage.maxAllocatedBytes += record.GetMaxAllocatedBytes()
+		}
+		if entry.Key.Track.Kind() == segment.KindMetadata {
 			usage.metadataBytes += record.GetMaxAllocatedBytes()
 		} else {
 			usage.segmentBytes += int64(record.Size)
