@@ -10,6 +10,8 @@ concurrent ones, at least one sees the other before it publishes. What remains i
 second copy was first recorded, and commits after that copy's first encode. Only a worker that pauses there can do so, and the
 later check still supersedes the version.
 
+The entries later became a log: see [bug-publishes-from-copies-list-the-title.md](bug-publishes-from-copies-list-the-title.md).
+
 **Cost.** For plain files on several machines: one more commit and index entry for each publish. Not measured. One machine, S3,
 age files and chunks pay nothing.
 

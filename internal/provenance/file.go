@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -19,7 +20,8 @@ type File struct {
 	stamped source.StampedFile
 	hasher  blockHasher
 	// announcedEpochs holds, by provenance, the store's epoch in which PreparePublish has announced it.
-	announcedEpochs sync.Map
+	announcedEpochs      sync.Map
+	hasStartedComparison bool
 }
 
 // TrackFile wraps the source of title, and starts to check it while the task runs.
@@ -55,35 +57,55 @@ func (f *File) GetProvenance(ctx context.Context) ([]byte, error) {
 	if err != nil || f.stamped == nil {
 		return nil, err
 	}
-	return provenance, f.guard.compareWithOtherCopies(ctx, f.title, f.stamped)
+	_, err = f.guard.compareWithOtherCopies(ctx, f.title, f.stamped, time.Now(), nil)
+	return provenance, err
+}
+
+// StartComparison starts those comparisons for PreparePublish that can read the whole file or need the cold tier, and
+// returns a function that waits for them. It must precede concurrent calls of other methods.
+func (f *File) StartComparison(ctx context.Context) (waitForResult func() error) {
+	if f.stamped == nil {
+		return func() error { return nil }
+	}
+	f.hasStartedComparison = true
+	waitForResult = sync.OnceValue(func() error {
+		if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, roleEncoder)); errors.Is(err, errNotProbed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		_, err := f.guard.compareWithOtherCopies(ctx, f.title, f.stamped, time.Now().Add(-maxListingAge), nil)
+		return err
+	})
+	go func() { _ = waitForResult() }()
+	return waitForResult
 }
 
 // PreparePublish is GetProvenance for a publish, which it must precede. If the version has several copies, it announces
-// the reads in the store and compares again, so that of two concurrent publishers at least one sees the other's.
+// the reads in the store, so that of two concurrent publishers one sees the other's.
 func (f *File) PreparePublish(ctx context.Context) ([]byte, error) {
 	provenance, err := f.GetPartProvenance(ctx)
-	if err != nil || f.stamped == nil || f.isAnnounced(provenance) {
+	if err != nil || f.stamped == nil {
 		return provenance, err
 	}
-	epoch := f.guard.config.Store.GetEpoch()
-	if hasSeveralCopies, err := f.guard.hasSeveralCopies(ctx, f.title); !hasSeveralCopies {
-		return provenance, err
-	}
-	// A copy that is known to differ must not announce blocks that the others would then have to match.
-	if err := f.guard.requireMatchingEntries(ctx, f.title, f.stamped); err != nil {
-		return nil, err
-	} else if err := f.guard.announceReads(ctx, f.title, provenance); err != nil {
-		return nil, err
-	} else if err := f.guard.requireMatchingEntries(ctx, f.title, f.stamped); err != nil {
-		return nil, err
-	}
-	f.announcedEpochs.Store(string(provenance), epoch)
-	return provenance, nil
+	return provenance, f.ensureAnnounced(ctx, provenance)
 }
 
-func (f *File) isAnnounced(provenance []byte) bool {
-	epoch, _ := f.announcedEpochs.Load(string(provenance))
-	return epoch == f.guard.config.Store.GetEpoch()
+// ensureAnnounced has no effect on a version with one copy.
+func (f *File) ensureAnnounced(ctx context.Context, provenance []byte) error {
+	epoch := f.guard.config.Store.GetEpoch()
+	if announcedEpoch, _ := f.announcedEpochs.Load(string(provenance)); announcedEpoch == epoch {
+		return nil
+	}
+	var minListingTime time.Time
+	if !f.hasStartedComparison {
+		minListingTime = time.Now().Add(-maxListingAge)
+	}
+	hasSeveralCopies, err := f.guard.compareWithOtherCopies(ctx, f.title, f.stamped, minListingTime, provenance)
+	if hasSeveralCopies && err == nil {
+		f.announcedEpochs.Store(string(provenance), epoch)
+	}
+	return err
 }
 
 // GetPartProvenance is GetProvenance for output that another task publishes, after AdoptProvenance.
@@ -121,10 +143,10 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 		return err
 	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
-	if current == nil || current.GetStamp() == f.stamped.GetStamp() && f.isAnnounced(provenance) {
+	if current == nil {
 		return nil
 	} else if current.GetStamp() == f.stamped.GetStamp() {
-		return f.guard.compareWithOtherCopies(ctx, f.title, f.stamped)
+		return f.ensureAnnounced(ctx, provenance) // Another copy can have appeared during the publish.
 	}
 	hasher := blockHasher{readAt: current.ReadUncached, fileBytes: current.Size()}
 	if isMatch, err := hasher.matchesProvenance(ctx, provenance); err != nil || isMatch {

@@ -95,11 +95,13 @@ var errNotProbed = errors.New("the version has no manifest")
 
 // Guard checks source files against title versions. It is safe for concurrent use.
 type Guard struct {
-	config      Config
-	hostName    string
-	accepted    *otter.Cache[copyKey, struct{}]
-	hashers     *otter.Cache[hasherKey, *blockHasher]
-	checks      singleflight.Group
+	config     Config
+	hostName   string
+	accepted   *otter.Cache[copyKey, struct{}]
+	hashers    *otter.Cache[hasherKey, *blockHasher]
+	logReaders *otter.Cache[copyKey, *logReader]
+	checks     singleflight.Group
+	// comparisons bounds the checks that read a changed file. No accepted file waits for it.
 	comparisons *semaphore.Weighted
 }
 
@@ -109,6 +111,7 @@ func NewGuard(config Config) *Guard {
 	return &Guard{
 		config: config, hostName: hostName, comparisons: semaphore.NewWeighted(maxConcurrentComparisons),
 		accepted: otter.Must(&otter.Options[copyKey, struct{}]{MaximumSize: maxAcceptedCopies}), hashers: newHasherCache(),
+		logReaders: otter.Must(&otter.Options[copyKey, *logReader]{MaximumSize: maxLogReaders}),
 	}
 }
 
@@ -213,7 +216,13 @@ func (g *Guard) checkCopy(
 	if recorded, err := g.readRecord(ctx, ownKey); err == nil && recorded.Stamp == own.Stamp {
 		return true, nil
 	}
-	if isMatch, err = g.compareWithEntries(ctx, title, file); err != nil || !isMatch {
+	if err := g.comparisons.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer g.comparisons.Release(1)
+	if _, err := g.compareWithEntries(ctx, title, file); errors.Is(err, errMismatch) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	return true, g.publishRecord(ctx, ownKey, own)

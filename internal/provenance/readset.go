@@ -117,17 +117,24 @@ func (h *blockHasher) encodeHashed() []byte {
 // matchesProvenance reports whether the file has the content that provenance describes.
 func (h *blockHasher) matchesProvenance(ctx context.Context, provenance []byte) (bool, error) {
 	expected, err := decodeReadSet(provenance, h.fileBytes)
-	var sum uint64
-	for _, blocks := range expected.blocks {
+	if err != nil {
+		return false, err
+	}
+	sum, err := h.sumDigests(ctx, expected.blocks)
+	return err == nil && sum == expected.digest, err
+}
+
+func (h *blockHasher) sumDigests(ctx context.Context, indexes segment.IndexSet) (sum uint64, err error) {
+	for _, blocks := range indexes {
 		for index := blocks.Start; index < blocks.End; index++ {
 			digest, err := h.hashBlock(ctx, index)
 			if err != nil {
-				return false, err
+				return 0, err
 			}
 			sum += digest
 		}
 	}
-	return sum == expected.digest, err
+	return sum, nil
 }
 
 // hashSamples returns the digest of sampleCount evenly spaced ranges of file.

@@ -15,6 +15,9 @@ import (
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
+// joinTimeout bounds the wait of a join for its source, because no scheduler can cancel a join.
+const joinTimeout = time.Minute
+
 var errMissingSegments = errors.New("the encoder returned before its last segment")
 
 // job controls one call of the executor.
@@ -90,14 +93,21 @@ func (w *worker) StartJoin(started claim.Join) {
 	timer := startStageTimer(started.Claim, stageTransfer)
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments,
-		OnEncoded:   func(uint32, []byte) { w.update(func(time.Duration) { timer.advancePhase(stagePublish) }) },
+		OnEncoded: func(uint32, []byte) {
+			w.update(func(time.Duration) {
+				timer.advancePhase(stagePublish)
+				w.manager.HandleJoined(started.ID)
+			})
+		},
 		OnPublished: func(index uint32, err error) { w.handlePublished(timer, index, err) },
 	}
 	w.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(w.lifetime, joinTimeout)
+		defer cancel()
 		var err error
-		if task.PartsToJoin, err = w.parts.CollectParts(w.lifetime, started.Parts); err == nil {
+		if task.PartsToJoin, err = w.parts.CollectParts(ctx, started.Parts); err == nil {
 			timer.advancePhase(stageJoin)
-			err = w.executor.Execute(w.lifetime, task)
+			err = w.executor.Execute(ctx, task)
 		}
 		if err != nil {
 			task.OnPublished(started.Segments.Start, err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/problem"
@@ -46,7 +47,7 @@ type remuxServer struct {
 	probeSlot       *semaphore.Weighted
 	replacementSlot *semaphore.Weighted
 	replacements    singleflight.Group
-	remuxPermits    *semaphore.Weighted
+	remuxPermits    *fairshare.Semaphore[string]
 	isBusy          func() bool
 	onFault         func(message string)
 	faultLimiter    rate.Sometimes
@@ -61,7 +62,7 @@ func newRemuxServer(ctx context.Context, self *node.Node, config Config) *remuxS
 	return &remuxServer{
 		node: self, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
 		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
-		remuxPermits: semaphore.NewWeighted(int64(remuxesPerCore * max(config.Cores, config.Slots))),
+		remuxPermits: fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
 		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
 		remuxCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
@@ -101,10 +102,11 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 }
 
 func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	if err := s.remuxPermits.Acquire(ctx, 1); err != nil {
+	titleID := request.GetTitle().GetId()
+	if err := s.remuxPermits.Acquire(ctx, titleID, 1); err != nil {
 		return nil, err
 	}
-	defer s.remuxPermits.Release(1)
+	defer s.remuxPermits.Release(titleID, 1)
 	return s.remuxer.Remux(ctx, request)
 }
 

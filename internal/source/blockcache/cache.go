@@ -10,9 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dimora/playhead/internal/bufferpool"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -83,7 +82,7 @@ func (e *entry) copyAndRelease(ctx context.Context, buffer []byte, offset int64)
 type Cache struct {
 	maxBytes, readAheadBytes int64
 	// loadingBytes bounds the memory of loads in progress, which eviction cannot free.
-	loadingBytes *semaphore.Weighted
+	loadingBytes *fairshare.Semaphore[string]
 
 	mutex sync.Mutex
 	// entries is keyed by the first block of each entry, and entryByBlock by all.
@@ -94,7 +93,7 @@ type Cache struct {
 // New returns a cache of maxBytes. A sequential reader has up to readAheadBytes loading in parallel.
 func New(maxBytes, readAheadBytes int64) *Cache {
 	cache := &Cache{
-		maxBytes: maxBytes, readAheadBytes: readAheadBytes, loadingBytes: semaphore.NewWeighted(maxBytes),
+		maxBytes: maxBytes, readAheadBytes: readAheadBytes, loadingBytes: fairshare.NewSemaphore[string](maxBytes),
 		entryByBlock: map[blockKey]*entry{},
 	}
 	cache.entries = NewLRU(maxBytes, (*entry).Length, func(key blockKey, removed *entry) {
@@ -218,8 +217,8 @@ func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *
 func (v contentView) loadEntry(ctx context.Context, target *entry) {
 	defer close(target.isLoaded)
 	defer target.releaseReference()
-	_ = v.loadingBytes.Acquire(ctx, target.Length()) // ctx is never cancelled.
-	defer v.loadingBytes.Release(target.Length())
+	_ = v.loadingBytes.Acquire(ctx, v.contentID, target.Length()) // ctx is never cancelled.
+	defer v.loadingBytes.Release(v.contentID, target.Length())
 	if target.data, target.err = v.content.LoadBlocks(ctx, target.Range); target.err != nil {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()

@@ -4,15 +4,16 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/internal/bufferpool"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/gcmrange"
@@ -45,8 +46,8 @@ type SliceHolder struct {
 	manifests      *otter.Cache[objectstore.Object, []byte]
 	digests        *otter.Cache[SliceID, sliceDigests]
 	sliceReadCount atomic.Int32
-	// loadingBytes bounds the memory of reads in progress.
-	loadingBytes *semaphore.Weighted
+	// loadingBytes bounds the memory of reads in progress. Its key is the directory of the chunk, which stands for the title.
+	loadingBytes *fairshare.Semaphore[string]
 
 	mutex       sync.Mutex
 	ciphertexts *blockcache.LRU[SliceID, *cachedSlice]
@@ -60,7 +61,7 @@ func NewSliceHolder(store objectstore.Store, peers Peers, identities []Identity,
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
 		manifests: newManifestCache(), peers: peers, IsBusy: func() bool { return false },
-		loadingBytes: semaphore.NewWeighted(max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
+		loadingBytes: fairshare.NewSemaphore[string](max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(cap(cached.buffer)) },
 		func(_ SliceID, evicted *cachedSlice) { bufferpool.Put(evicted.buffer) })
@@ -178,9 +179,9 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 
 // cacheSlice reads slice into the cache, and returns the same as chunkSlice.scanRanges.
 func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSlice, key gcmrange.Key) ([]byte, error) {
-	length := slice.Length()
-	_ = h.loadingBytes.Acquire(ctx, length) // ctx is never cancelled.
-	defer h.loadingBytes.Release(length)
+	length, directory := slice.Length(), path.Dir(slice.Chunk.Name)
+	_ = h.loadingBytes.Acquire(ctx, directory, length) // ctx is never cancelled.
+	defer h.loadingBytes.Release(directory, length)
 	stored, nonceLength, tagLength := slice.locateStored()
 	cached := &cachedSlice{buffer: bufferpool.Get(int(stored.Length()))}
 	data := cached.buffer

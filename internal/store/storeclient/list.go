@@ -43,15 +43,22 @@ func (c *Client) ListCompleteEntries(ctx context.Context, titleID string, versio
 }
 
 func (c *Client) collectEntries(ctx context.Context, selector *storepb.TitleSelector) (entries []model.Entry, err error) {
-	err = c.VisitEntries(ctx, selector, func(entry model.Entry) { entries = append(entries, entry) })
+	err = c.visitEntriesWith(ctx, c.pool.CallResponsiveNode, selector, func(entry model.Entry) { entries = append(entries, entry) })
 	return entries, err
 }
 
 // VisitEntries passes to visit, once, each selected entry that was committed before the call.
 func (c *Client) VisitEntries(ctx context.Context, selector *storepb.TitleSelector, visit func(model.Entry)) error {
+	return c.visitEntriesWith(ctx, c.pool.CallWritableNode, selector, visit)
+}
+
+func (c *Client) visitEntriesWith(
+	ctx context.Context, callNode func(context.Context, func(storepb.AdminServiceClient) error) error,
+	selector *storepb.TitleSelector, visit func(model.Entry),
+) error {
 	// After a failover, the next node repeats the stream. The entries of one title version are consecutive in it.
 	isComplete, visitedKeys := map[segment.TitleVersion]bool{}, map[segment.TitleVersion]map[segment.Key]bool{}
-	return c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+	return callNode(ctx, func(admin storepb.AdminServiceClient) error {
 		stream, err := admin.ListEntries(ctx, selector)
 		if err != nil {
 			return err

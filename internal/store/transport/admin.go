@@ -26,11 +26,17 @@ const (
 
 // CallNode passes the admin service of member to call.
 func (p *Pool) CallNode(member Member, call func(storepb.AdminServiceClient) error) error {
+	return p.callNodeUntil(context.Background(), member, call)
+}
+
+// callNodeUntil is CallNode, and closes the connection when ctx ends.
+func (p *Pool) callNodeUntil(ctx context.Context, member Member, call func(storepb.AdminServiceClient) error) error {
 	channel, err := p.Dial(member.Address)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
+	defer context.AfterFunc(ctx, func() { _ = channel.Close() })()
 	err = call(storepb.NewAdminServiceClient(channel))
 	if failure, isRemote := status.FromError(err); err != nil && isRemote {
 		return fmt.Errorf("store node %d: %s", member.ID, failure.Message())
@@ -42,6 +48,27 @@ func (p *Pool) CallNode(member Member, call func(storepb.AdminServiceClient) err
 // fails with codes.Unavailable, it retries on the others for failoverTimeout. So call must be idempotent.
 // After the loss of a majority it calls a member with the newest remaining index, so that an operator can list the damage.
 func (p *Pool) CallWritableNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
+	return p.callWithFailover(ctx, false, call)
+}
+
+// CallResponsiveNode is CallWritableNode for a short call that viewers wait for.
+// It also leaves a node that misses its heartbeats.
+func (p *Pool) CallResponsiveNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
+	return p.callWithFailover(ctx, true, call)
+}
+
+// waitForSilence returns when ctx ends, or when member is unreachable while another can commit.
+func (p *Pool) waitForSilence(ctx context.Context, member Member) {
+	for view := p.GetView(); view.Reachable.Contains(member.ID) || view.Writable == 0; view = p.GetView() {
+		select {
+		case <-view.Outdated:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *Pool) callWithFailover(ctx context.Context, leavesSilentNode bool, call func(storepb.AdminServiceClient) error) error {
 	if _, err := p.WaitForMembers(ctx); err != nil {
 		return err
 	}
@@ -57,12 +84,20 @@ func (p *Pool) CallWritableNode(ctx context.Context, call func(storepb.AdminServ
 		case err == nil:
 			member = p.chooseAdminNode(member, failureCounts[:])
 			var code codes.Code
-			err = p.CallNode(member, func(admin storepb.AdminServiceClient) error {
+			attempt, cancel := context.WithCancel(context.Background())
+			if leavesSilentNode {
+				go func() {
+					defer cancel()
+					p.waitForSilence(attempt, member)
+				}()
+			}
+			err = p.callNodeUntil(attempt, member, func(admin storepb.AdminServiceClient) error {
 				err := call(admin)
 				code = status.Code(err)
 				return err
 			})
-			if code != codes.Unavailable {
+			isAbandoned := err != nil && attempt.Err() != nil
+			if cancel(); code != codes.Unavailable && !isAbandoned {
 				return err
 			}
 			failureCounts[member.ID]++

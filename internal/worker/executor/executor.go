@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/provenance"
@@ -89,6 +90,8 @@ type Task struct {
 	file      *provenance.File
 	monitor   *inputMonitor
 	usedProbe *atomic.Pointer[usedProbe]
+	// waitForComparison, if set, is the result of provenance.File.StartComparison.
+	waitForComparison func() error
 	// prefersFewRequests sends each index page of a probe once, to a store node that writes its copies.
 	prefersFewRequests bool
 }
@@ -106,7 +109,7 @@ type Executor struct {
 	manifests  *otter.Cache[cacheKey, *segment.Manifest]
 	indexPages *otter.Cache[cacheKey, []byte]
 
-	remuxBudget     *semaphore.Weighted
+	remuxBudget     *fairshare.Semaphore[string]
 	audits          *auditRegistry
 	publishQueue    *semaphore.Weighted
 	publishes       sync.WaitGroup
@@ -119,7 +122,7 @@ func New(config Config) *Executor {
 	publishContext, cancel := context.WithCancel(context.Background())
 	return &Executor{
 		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
-		remuxBudget:    semaphore.NewWeighted(scaleBudget(remuxBytes, config.MemoryLimit)),
+		remuxBudget:    fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
 		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
 		publishContext: publishContext, cancelPublishes: cancel, audits: newAuditRegistry(),
 		guard: provenance.NewGuard(provenance.Config{
@@ -188,6 +191,9 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 }
 
 func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) error {
+	if task.Part.IsWhole() {
+		task.waitForComparison = task.file.StartComparison(ctx)
+	}
 	job, err := e.buildJob(ctx, task, name)
 	if err != nil {
 		return err
@@ -214,7 +220,7 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 			if err := e.checkUsedProbe(ctx, task); err != nil {
 				return err
 			}
-			packed, err := e.packPart(ctx, job, task.file, data)
+			packed, err := monitorRead(task.monitor, func() ([]byte, error) { return e.packPart(ctx, job, task.file, data) })
 			if err == nil {
 				task.OnEncoded(index, packed)
 			}
@@ -232,10 +238,16 @@ func (e *Executor) newPublisher(ctx context.Context, task Task) func(index uint3
 	}
 }
 
-// enqueuePublish waits for capacity in the queue, then runs publish in the background.
+// enqueuePublish waits for the comparison of the source and for capacity in the queue, then runs publish in the background.
+// A comparison within the publish would fill the queue of all titles, and look like an outage of the store.
 func (e *Executor) enqueuePublish(
 	ctx context.Context, task Task, index uint32, size int, publish func(context.Context) error,
 ) error {
+	if task.waitForComparison != nil {
+		if _, err := monitorRead(task.monitor, func() (any, error) { return nil, task.waitForComparison() }); err != nil {
+			return err
+		}
+	}
 	weight := min(max(int64(size), minTaskBytes), scaleBudget(publishQueueBytes, e.config.MemoryLimit))
 	// TryAcquire succeeds even if ctx is done, so a finished encode is not discarded.
 	if !e.publishQueue.TryAcquire(weight) {

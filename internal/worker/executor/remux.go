@@ -32,10 +32,10 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 			return err
 		}
 		weight := e.computeRemuxWeight(job, request.GetShouldEncode())
-		if err := e.remuxBudget.Acquire(ctx, weight); err != nil {
+		if err := e.remuxBudget.Acquire(ctx, task.Title.ID, weight); err != nil {
 			return err
 		}
-		defer e.remuxBudget.Release(weight)
+		defer e.remuxBudget.Release(task.Title.ID, weight)
 		response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
 		if !request.GetShouldPublish() && (err == nil || errors.Is(err, media.ErrNeedsEncode)) {
 			err = cmp.Or(e.checkRebuild(ctx, job, response.GetData()), err)

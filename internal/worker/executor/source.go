@@ -22,7 +22,7 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 	if !isDefect && !problem.GetCode(failure).IsPermanent() {
 		return failure
 	}
-	if _, err := task.file.GetProvenance(ctx); err != nil || !isDefect {
+	if _, err := monitorRead(task.monitor, func() ([]byte, error) { return task.file.GetProvenance(ctx) }); err != nil || !isDefect {
 		return cmp.Or(err, failure)
 	} else if err := e.checkUsedProbe(ctx, task); err != nil {
 		return err // The defect is that of a probe that is no longer stored.
@@ -39,6 +39,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 			index, segment.ProbeRevision)
 	}
 	task.reportOpened()
+	task.waitForComparison = task.file.StartComparison(ctx)
 	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
 	go func() { _, _ = waitForEndChunks() }()
 	probe, probeErr := examineSource(source.MarkSingleUse(ctx), task, name)

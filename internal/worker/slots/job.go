@@ -84,10 +84,19 @@ func deleteJob(jobs []*job, deleted *job) []*job {
 	return slices.DeleteFunc(jobs, func(held *job) bool { return held == deleted })
 }
 
-func (m *Manager) listJobs() []*job { return slices.Concat(m.running, m.waiting, m.inputBound) }
+func (m *Manager) listJobs() []*job {
+	return slices.Concat(m.running, m.waiting, m.inputBound, m.stalled, m.deferred)
+}
+
+// listActiveJobs returns the jobs that run, with or without a slot.
+func (m *Manager) listActiveJobs() []*job { return slices.Concat(m.running, m.inputBound, m.stalled) }
+
+func (m *Manager) getJobLists() [5][]*job {
+	return [...][]*job{m.running, m.waiting, m.inputBound, m.stalled, m.deferred}
+}
 
 func (m *Manager) findJob(id claim.ID) *job {
-	for _, jobs := range [...][]*job{m.running, m.waiting, m.inputBound} {
+	for _, jobs := range m.getJobLists() {
 		for _, held := range jobs {
 			if held.ID == id {
 				return held
@@ -194,5 +203,5 @@ func (m *Manager) removeJob(held *job) {
 		m.pollSchedulers()
 	}
 	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)
-	m.inputBound = deleteJob(m.inputBound, held)
+	m.inputBound, m.stalled, m.deferred = deleteJob(m.inputBound, held), deleteJob(m.stalled, held), deleteJob(m.deferred, held)
 }

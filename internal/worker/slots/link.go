@@ -169,6 +169,10 @@ func (m *Manager) computeSlots() claim.Slots {
 			slots = append(slots, schedulerLink.queueStartAt-m.now)
 		}
 	}
+	// Schedulers prefer other workers to the slots of stalled jobs, because the fault can be this worker's.
+	for range m.stalled {
+		slots = append(slots, min(freeSlack, claim.MaxForegroundSlack))
+	}
 	for len(slots) < m.config.SlotCount {
 		slots = append(slots, freeSlack)
 	}

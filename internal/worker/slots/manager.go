@@ -54,7 +54,7 @@ type Effects interface {
 	SendReport(scheduler int, report claim.Report)
 	// StartJob starts encoding the claim's segments in order.
 	StartJob(started claim.Claim, threadCount int)
-	// StartJoin starts joining and publishing a segment. It ends with HandlePublished.
+	// StartJoin starts joining and publishing a segment. It continues with HandleJoined, and ends with HandlePublished.
 	StartJoin(started claim.Join)
 	// SetJobSuspended suspends or resumes a started job.
 	SetJobSuspended(id claim.ID, isSuspended bool)
@@ -72,8 +72,13 @@ type Manager struct {
 	running, waiting []*job
 	// inputBound holds the jobs that run without a slot.
 	inputBound []*job
+	// stalled holds the jobs that have freed their slots while they wait for input, and
+	// deferred those that do not start because their title has too many of them.
+	stalled, deferred []*job
 	// publishes lists the unfinished publishes, oldest first.
 	publishes []publish
+	// joins holds the publishes whose segments still wait for their parts or their source.
+	joins []publish
 	// meanCost is a moving average of the estimated cost of a whole claim, in nanoseconds.
 	meanCost   average.Moving
 	tickCount  int
@@ -111,7 +116,7 @@ func (m *Manager) Connect(now time.Duration, scheduler int) {
 	}
 	*connected = link{scheduler: scheduler, isConnected: true, report: claim.Report{Registration: registration, IsHeartbeat: true}}
 	jobs := m.listJobs()
-	for _, pending := range m.publishes {
+	for _, pending := range slices.Concat(m.publishes, m.joins) {
 		if !slices.Contains(jobs, pending.job) {
 			jobs = append(jobs, pending.job)
 		}
@@ -163,7 +168,8 @@ func (m *Manager) ApplyAssignment(now time.Duration, scheduler int, assignment c
 		m.waiting = append(m.waiting, added)
 	}
 	for _, join := range assignment.Joins {
-		m.addPublish(&job{Claim: join.Claim, link: sender, nextIndex: join.Segments.End}, join.Segments.Start)
+		owner := &job{Claim: join.Claim, link: sender, nextIndex: join.Segments.End}
+		m.joins = append(m.joins, publish{job: owner, index: join.Segments.Start})
 		m.effects.StartJoin(join)
 	}
 	for _, promotion := range assignment.Promotions {
@@ -198,6 +204,7 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment 
 	}
 	outcome := held.buildOutcome(claim.Encoded)
 	outcome.IsCostSample = held.threadCount == 1
+	outcome.ReadTime = min(outcome.ReadTime, demand.MustDeadline) // Schedulers average it over all titles.
 	held.link.addOutcome(outcome)
 	if held.Part.IsWhole() {
 		m.addPublish(held, held.nextIndex)
@@ -223,6 +230,14 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment 
 	return hasNextSegment
 }
 
+// HandleJoined records that the segment of a join is complete, and that its publish starts.
+func (m *Manager) HandleJoined(id claim.ID) {
+	if offset := slices.IndexFunc(m.joins, func(pending publish) bool { return pending.job.ID == id }); offset >= 0 {
+		m.addPublish(m.joins[offset].job, m.joins[offset].index)
+		m.joins = slices.Delete(m.joins, offset, offset+1)
+	}
+}
+
 func (m *Manager) addPublish(owner *job, index uint32) {
 	dueTick := m.tickCount + int(max(owner.Slack, 0)/claim.TickInterval)
 	if owner.Tier == demand.Background {
@@ -233,6 +248,7 @@ func (m *Manager) addPublish(owner *job, index uint32) {
 
 // HandlePublished records the end of a publish. It follows each encoded whole segment and each join once.
 func (m *Manager) HandlePublished(now time.Duration, id claim.ID, index uint32, err error) {
+	m.HandleJoined(id) // A join can fail before its publish.
 	offset := slices.IndexFunc(m.publishes, func(pending publish) bool { return pending.job.ID == id && pending.index == index })
 	if offset < 0 {
 		return
@@ -276,7 +292,7 @@ func (m *Manager) Tick(now time.Duration) {
 	for _, schedulerLink := range m.links {
 		schedulerLink.tick(m.hasClaimsOf(schedulerLink))
 	}
-	for _, held := range slices.Concat(m.running, m.inputBound) {
+	for _, held := range m.listActiveJobs() {
 		timeout := encodeTimeout
 		if held.Track == segment.TrackManifest {
 			timeout = probeTimeout
@@ -285,6 +301,7 @@ func (m *Manager) Tick(now time.Duration) {
 			m.failJob(held, problem.Errorf(problem.Internal, "encode of segment %d exceeded %s", held.nextIndex, timeout))
 		}
 	}
+	m.updateStalledJobs()
 	m.reconcile()
 }
 
@@ -300,7 +317,7 @@ func (m *Manager) Drain(now time.Duration) {
 	m.advanceTime(now)
 	m.isDraining = true
 	m.scheduleReports()
-	for _, held := range slices.Concat(m.running, m.inputBound) {
+	for _, held := range m.listActiveJobs() {
 		if end := held.nextIndex + 1; end < held.Segments.End {
 			held.Segments.End = end
 			held.link.addOutcome(claim.Outcome{ID: held.ID, Kind: claim.Released, Key: held.getKey(end)})
@@ -311,7 +328,7 @@ func (m *Manager) Drain(now time.Duration) {
 
 // IsIdle reports whether the worker has no job, no unfinished publish and no part in transfer.
 func (m *Manager) IsIdle() bool {
-	return len(m.running)+len(m.waiting)+len(m.inputBound)+len(m.publishes) == 0 && m.now >= m.sendsPartUntil
+	return len(m.listJobs())+len(m.publishes)+len(m.joins) == 0 && m.now >= m.sendsPartUntil
 }
 
 // CountBusySlots returns the number of slots that hold a job.
@@ -326,7 +343,7 @@ func (m *Manager) IsRegistered() bool {
 func (m *Manager) advanceTime(now time.Duration) {
 	elapsed := now - m.now
 	m.now = now
-	for _, jobs := range [...][]*job{m.running, m.waiting, m.inputBound} {
+	for _, jobs := range m.getJobLists() {
 		for _, held := range jobs {
 			held.chargeTime(elapsed)
 		}
@@ -335,6 +352,7 @@ func (m *Manager) advanceTime(now time.Duration) {
 
 // reconcile restores the invariants after an event and emits the resulting effects.
 func (m *Manager) reconcile() {
+	m.updateDeferredJobs()
 	if m.isTakingClaims() {
 		m.assignSlots()
 	}
@@ -359,7 +377,11 @@ func (m *Manager) isPublishQueueFull() bool {
 
 func (m *Manager) hasClaimsOf(schedulerLink *link) bool {
 	isOwned := func(held *job) bool { return held.link == schedulerLink }
-	return slices.ContainsFunc(m.running, isOwned) || slices.ContainsFunc(m.waiting, isOwned) ||
-		slices.ContainsFunc(m.inputBound, isOwned) ||
-		slices.ContainsFunc(m.publishes, func(pending publish) bool { return isOwned(pending.job) })
+	for _, jobs := range m.getJobLists() {
+		if slices.ContainsFunc(jobs, isOwned) {
+			return true
+		}
+	}
+	hasOwnedJob := func(pending publish) bool { return isOwned(pending.job) }
+	return slices.ContainsFunc(m.publishes, hasOwnedJob) || slices.ContainsFunc(m.joins, hasOwnedJob)
 }

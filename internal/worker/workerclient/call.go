@@ -171,10 +171,10 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 				cancel()
 			}
 		}).Stop()
-		if err := member.callPermits.Acquire(ctx, 1); err != nil {
+		if err := member.callPermits.Acquire(ctx, c.key.Title, 1); err != nil {
 			return nil, err
 		}
-		defer member.callPermits.Release(1)
+		defer member.callPermits.Release(c.key.Title, 1)
 	}
 	return workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
 }

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
@@ -55,7 +55,7 @@ type Pool struct {
 type worker struct {
 	connection  *grpc.ClientConn
 	addressHash uint64
-	callPermits *semaphore.Weighted
+	callPermits *fairshare.Semaphore[segment.TitleVersion]
 	latestCall  atomic.Pointer[latencySample]
 }
 
@@ -96,7 +96,8 @@ func (p *Pool) SetWorkers(addresses []string) {
 		}
 		connection.Connect()
 		p.workers[address] = &worker{
-			connection: connection, addressHash: segment.HashTitle(address), callPermits: semaphore.NewWeighted(maxCallsPerWorker),
+			connection: connection, addressHash: segment.HashTitle(address),
+			callPermits: fairshare.NewSemaphore[segment.TitleVersion](maxCallsPerWorker),
 		}
 	}
 	for address, member := range removed {

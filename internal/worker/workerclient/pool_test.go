@@ -23,6 +23,9 @@ import (
 // noAnswer makes a call last until it is cancelled, and declined declines it if it allows that.
 const noAnswer, declined problem.Code = "", "declined"
 
+// stalledTitleID is the title whose calls last until they are cancelled.
+const stalledTitleID = "stalled"
+
 // failingWorkers fails the first calls, on whichever worker they arrive, with codes.
 type failingWorkers struct {
 	workerpb.UnimplementedRemuxServiceServer
@@ -31,6 +34,9 @@ type failingWorkers struct {
 }
 
 func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	if request.GetTitle().GetId() == stalledTitleID {
+		<-ctx.Done()
+	}
 	if index := int(w.callCount.Add(1)) - 1; index < len(w.codes) {
 		switch w.codes[index] {
 		case noAnswer:
@@ -148,5 +154,18 @@ func TestACallLeavesAWorkerThatIsNoLongerHealthy(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*expectedReplacementTime)
 	defer cancel()
 	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{ShouldEncode: true}, 0)
+	require.NoError(t, err)
+}
+
+func TestStalledTitleLeavesCallsToOtherTitles(t *testing.T) {
+	pool := startPool(t, 1)
+	stalled := schedulerpb.EncodeTitleRef(segment.NewTitleRef(stalledTitleID, "revision", "profile", 0))
+	for index := range uint32(2 * maxCallsPerWorker) {
+		go func() { _, _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{Title: stalled, Index: index}, 0) }()
+	}
+	time.Sleep(300 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }

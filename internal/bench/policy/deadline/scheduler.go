@@ -113,6 +113,9 @@ func (s *scheduler) SendAssignment(id dispatch.WorkerID, assignment claim.Assign
 		receiver.machine.Execute(func() {
 			if !s.isDead {
 				receiver.core.ApplyAssignment(receiver.machine.Now(), s.index, assignment)
+				for _, join := range assignment.Joins {
+					receiver.core.HandleJoined(join.ID) // A simulated join takes no time.
+				}
 			}
 		})
 	})

@@ -1,0 +1,100 @@
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// A slow or hung source must delay only its own title, and a slow read must not fail. So a job that mostly
+// waits for input continues without a slot, and a title starts no more such jobs than the worker has slots.
+const (
+	// stallTime is the time that a job waits for the input of one segment before it frees its slot.
+	stallTime = time.Second
+	// stalledJobsPerSlot bounds the memory of stalled encoders. Further stalled jobs keep their slots.
+	stalledJobsPerSlot = 2
+	// maxDeferralTime is the time after which a deferred claim is released, because another worker may be able to read its source.
+	maxDeferralTime = time.Second
+)
+
+// isStalled excludes a probe that can be preempted: it could lose hours of progress while it waits for a slot again.
+func (j *job) isStalled() bool {
+	return j.isBlocked && j.readTime >= max(stallTime, j.busyTime) && (j.Track != segment.TrackManifest || j.Slack < 0)
+}
+
+// updateStalledJobs moves jobs between their slots and m.stalled.
+func (m *Manager) updateStalledJobs() {
+	for _, held := range slices.Clone(m.stalled) {
+		switch {
+		case held.isBlocked:
+		case len(m.running) < m.config.SlotCount:
+			m.stalled, m.running = deleteJob(m.stalled, held), append(m.running, held)
+		case held.Slack >= 0: // Late work is never suspended.
+			m.stalled, m.waiting = deleteJob(m.stalled, held), append(m.waiting, held)
+		}
+	}
+	for _, held := range slices.Clone(m.running) {
+		if held.isStalled() && m.ensureStalledCapacity() {
+			m.running, m.stalled = deleteJob(m.running, held), append(m.stalled, held)
+			m.setSuspended(held, false)
+			m.pollSchedulers()
+		}
+	}
+}
+
+// updateDeferredJobs moves jobs that have not started between m.waiting and m.deferred.
+func (m *Manager) updateDeferredJobs() {
+	for _, held := range slices.Clone(m.deferred) {
+		if !m.isTakingClaims() || !m.isTitleStalled(held.Title) || m.now-held.receivedAt >= maxDeferralTime {
+			m.releaseJob(held)
+		}
+	}
+	if len(m.stalled) == 0 {
+		return
+	}
+	for _, held := range slices.Clone(m.waiting) {
+		if !held.isStarted() && m.isTakingClaims() && m.isTitleStalled(held.Title) {
+			m.waiting, m.deferred = deleteJob(m.waiting, held), append(m.deferred, held)
+		}
+	}
+}
+
+// isTitleStalled reports whether title has a stalled job, and with its running jobs has reached its limit.
+func (m *Manager) isTitleStalled(title segment.TitleRef) bool {
+	stalledCount := countJobs(m.stalled, title)
+	return stalledCount > 0 && stalledCount+countJobs(m.running, title) >= m.computeTitleLimit()
+}
+
+// computeTitleLimit divides the capacity of m.stalled among its titles and one more.
+func (m *Manager) computeTitleLimit() int {
+	titles := map[segment.TitleRef]bool{}
+	for _, held := range m.stalled {
+		titles[held.Title] = true
+	}
+	return max(stalledJobsPerSlot*m.config.SlotCount/(len(titles)+1), 1)
+}
+
+// ensureStalledCapacity reports whether m.stalled can take a job. If it is full, a title over its limit releases its latest one.
+func (m *Manager) ensureStalledCapacity() bool {
+	if len(m.stalled) < stalledJobsPerSlot*m.config.SlotCount {
+		return true
+	}
+	limit := m.computeTitleLimit()
+	for _, held := range slices.Backward(m.stalled) {
+		if countJobs(m.stalled, held.Title) > limit {
+			m.releaseJob(held)
+			return true
+		}
+	}
+	return false
+}
+
+func countJobs(jobs []*job, title segment.TitleRef) (jobCount int) {
+	for _, held := range jobs {
+		if held.Title == title {
+			jobCount++
+		}
+	}
+	return jobCount
+}
