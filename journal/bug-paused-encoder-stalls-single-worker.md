@@ -5,8 +5,7 @@ timeout.
 
 **Cause.** The worker signalled a child only when its own scheduling changed.
 
-**Fix.** It repeats SIGCONT or SIGSTOP every 0.5 s. The segment then took 2.3 s. A child that hangs in another way still needs a
-second worker's hedge, or the timeout.
+**Fix.** It repeats SIGCONT or SIGSTOP every 0.5 s. The segment then took 2.3 s. [Other hangs](bug-hung-encoder-stalls-single-worker.md) were fixed later.
 
 **Rejected.** Killing a child without CPU time: a starved or input-bound one looks the same.
 

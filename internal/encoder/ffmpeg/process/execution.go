@@ -20,6 +20,7 @@ type execution struct {
 	streams resident.Streams
 	child   child
 	log     *logReader
+	hangs   hangDetector
 	isAtEOF bool
 	// exitErr is valid once ended is closed.
 	exitErr error
@@ -63,7 +64,7 @@ func (r *Runner) execute(ctx context.Context, command Command, environment []str
 	childStreams.Close()
 	e.log = newLogReader(streams[2], e.child.getProcess(), command.VisitLogLine)
 	group.Go(e.waitForEnd)
-	group.Go(func() { e.supervise(command.Suspension) })
+	group.Go(func() { e.supervise(command, cancel) })
 	if err = consume(e); e.isAtEOF {
 		if <-e.ended; e.exitErr != nil {
 			err = r.diagnoseExit(ctx, command, e)
@@ -92,11 +93,12 @@ func waitUntilResumed(ctx context.Context, suspension *encoder.Suspension) error
 // writeInput leaves the standard input open if feed fails.
 func (e *execution) writeInput(feed func(io.Writer) error) error {
 	if feed != nil {
-		if err := feed(feedWriter{e.streams[0]}); err != nil && !errors.Is(err, errStdinClosed) {
+		if err := feed(feedWriter{e.streams[0], &e.hangs}); err != nil && !errors.Is(err, errStdinClosed) {
 			return err
 		}
 	}
 	e.streams[0].Close()
+	e.hangs.isInputOffered.Store(true)
 	return nil
 }
 
@@ -104,9 +106,13 @@ func (e *execution) writeInput(feed func(io.Writer) error) error {
 var errStdinClosed = errors.New("standard input of ffmpeg is closed")
 
 // feedWriter makes write errors distinguishable from the errors of a source.
-type feedWriter struct{ pipe io.Writer }
+type feedWriter struct {
+	pipe  io.Writer
+	hangs *hangDetector
+}
 
 func (w feedWriter) Write(data []byte) (int, error) {
+	defer w.hangs.trackTransfer(&w.hangs.isInputOffered)()
 	count, err := w.pipe.Write(data)
 	if err != nil {
 		return count, errStdinClosed
@@ -127,12 +133,12 @@ func (e *execution) waitForEnd() {
 
 // supervise stops and continues the process as suspension changes, and ends the command when e.ctx is done.
 // It repeats its signal, because a process that something else has stopped would hold its claim until the encode's timeout.
-func (e *execution) supervise(suspension *encoder.Suspension) {
-	const signalInterval = 500 * time.Millisecond
-	ticker := time.NewTicker(signalInterval)
+// It calls cancel if the process hangs, unless that can wait for command.Source.
+func (e *execution) supervise(command Command, cancel context.CancelCauseFunc) {
+	ticker := time.NewTicker(supervisionInterval)
 	defer ticker.Stop()
 	for e.ctx.Err() == nil {
-		isSuspended, changed := suspension.GetState()
+		isSuspended, changed := command.Suspension.GetState()
 		signal := syscall.SIGCONT
 		if isSuspended {
 			signal = syscall.SIGSTOP
@@ -141,6 +147,9 @@ func (e *execution) supervise(suspension *encoder.Suspension) {
 		select {
 		case <-changed:
 		case <-ticker.C:
+			if command.Source == nil && e.hangs.checkProcess(e.child.getProcess().Pid, isSuspended) {
+				cancel(errHung)
+			}
 		case <-e.ctx.Done():
 		}
 	}
@@ -151,7 +160,9 @@ func (e *execution) supervise(suspension *encoder.Suspension) {
 
 // Read discards whatever a process writes after e.ctx is done, because that output can be the result of a failed source read.
 func (e *execution) Read(buffer []byte) (int, error) {
+	endTransfer := e.hangs.trackTransfer(&e.hangs.isOutputAwaited)
 	count, err := e.streams[1].Read(buffer)
+	endTransfer()
 	if hasFault := e.log.catchUp(); hasFault {
 		count, err = 0, io.EOF
 	}
