@@ -10,11 +10,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -102,6 +104,13 @@ func TestSegmentsPlayBetweenThoseOfAnotherX264(t *testing.T) {
 	encoded, err := title.encodeRun(t, segment.Track360p, 1, 2)
 	require.NoError(t, err)
 	require.Equal(t, expected, decodeFrameNumbers(t, slices.Concat(track.InitSegment, segments[0], encoded[0], segments[2])))
+	// Firefox replaces all parameter sets by those of a keyframe that has some.
+	samples, err := fmp4.ParseSegment(clock, encoded[0])
+	require.NoError(t, err)
+	record, err := avc.DecodeAVCDecConfRec(packets.Configuration)
+	require.NoError(t, err)
+	units := slices.Collect(h264.ListUnits(samples[0].Data, h264.LengthSize))
+	require.Subset(t, units, slices.Concat(record.SPSnalus, record.PPSnalus))
 }
 
 func TestTitleDataOfAnotherReleaseIsProbedAgain(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -68,6 +70,25 @@ func (j *Job) checkHeaders(configuration, keyframe []byte) error {
 	for _, header := range slices.Concat(record.SPSnalus, record.PPSnalus) {
 		if !bytes.Contains(carrier, header) {
 			return ErrForeignHeaders
+		}
+	}
+	return nil
+}
+
+// addInitHeaders adds the SPS and PPS of the init segment to each keyframe that has others. Firefox configures
+// a new decoder with only the in-band parameter sets, and keeps it for the stored segments that follow.
+func (j *Job) addInitHeaders(samples []fmp4.Sample) error {
+	if !j.hasInBandHeaders || j.Track.IsCopied() {
+		return nil // remux.Plan.BuildReplacement adds those of an original.
+	}
+	file, err := mp4.DecodeFile(bytes.NewReader(j.getTrackInfo().InitSegment))
+	if err != nil {
+		return fmt.Errorf("parse the init segment: %w", err)
+	}
+	record := file.Moov.Trak.Mdia.Minf.Stbl.Stsd.AvcX.AvcC
+	for index, sample := range samples {
+		if sample.IsKeyframe {
+			samples[index].Data = h264.InsertParameterSets(sample.Data, slices.Concat(record.SPSnalus, record.PPSnalus))
 		}
 	}
 	return nil

@@ -236,7 +236,7 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, damage *damageMonitor, form
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {
 			return err
 		}
-		if err := renumberIDRPictures(packets.Configuration, samples); err != nil {
+		if err := cmp.Or(renumberIDRPictures(packets.Configuration, samples), j.addInitHeaders(samples)); err != nil {
 			return err
 		}
 		if j.selection != nil {
