@@ -28,7 +28,7 @@ var testTitle = segment.NewTitleRef("synthetic-1", fake.Revision, testProfile, 0
 
 // blockingStore records publishes, each of which waits until unblocked is closed.
 type blockingStore struct {
-	Store
+	baseStore
 	unblocked chan struct{}
 	mutex     sync.Mutex
 	keys      []segment.Key

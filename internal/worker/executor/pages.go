@@ -74,12 +74,14 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 	}
 	size := len(encodedManifest) + e.cachePages(task, manifest, probe.IndexPages)
 	return e.enqueuePublish(ctx, task, manifest.ReviewIndex, size, func(ctx context.Context) error {
-		var pages errgroup.Group
-		pages.Go(func() error { return e.publishPages(ctx, task, manifest, probe.IndexPages) })
-		if manifest.ReviewIndex > 0 && pages.Wait() != nil {
-			return pages.Wait()
-		}
-		return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, manifest.ReviewIndex, encodedManifest), pages.Wait())
+		return e.repeatAfterRestore(func() error {
+			var pages errgroup.Group
+			pages.Go(func() error { return e.publishPages(ctx, task, manifest, probe.IndexPages) })
+			if manifest.ReviewIndex > 0 && pages.Wait() != nil {
+				return pages.Wait()
+			}
+			return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, manifest.ReviewIndex, encodedManifest), pages.Wait())
+		})
 	})
 }
 

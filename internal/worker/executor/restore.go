@@ -16,14 +16,18 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// epochPollInterval is longer than a usual publish, and shorter than a restart of the store.
-const epochPollInterval = 200 * time.Millisecond
+// epochPollInterval is shorter than the delay of a reconnection, because a paused worker does not see the store's downtime.
+const epochPollInterval = 5 * time.Millisecond
 
-var errProbeReplaced = problem.Errorf(problem.Busy, "the title was probed again after a restore of the store")
+var (
+	errProbeReplaced    = problem.Errorf(problem.Busy, "the title was probed again after a restore of the store")
+	errGenerationUndone = problem.Errorf(problem.Busy, "a restore of the store has undone this generation of the title")
+)
 
 // usedProbe is the first manifest of the version that a task works on. A restore can undo it, and
 // the next probe can choose other tracks, which the task's segments would not match.
 type usedProbe struct {
+	// manifest is nil for the first probe of a later generation, which depends on the end of the previous one.
 	manifest *segment.Manifest
 	// epoch is one in which the store held manifest.
 	epoch uint64
@@ -52,6 +56,8 @@ func (e *Executor) checkUsedProbe(ctx context.Context, task Task) error {
 	used := task.usedProbe.Load()
 	if used == nil || used.epoch == e.config.Store.GetEpoch() {
 		return nil
+	} else if used.manifest == nil {
+		return e.checkGeneration(ctx, task)
 	}
 	stored, err := e.loadStoredProbe(ctx, task)
 	if err != nil {
@@ -61,6 +67,29 @@ func (e *Executor) checkUsedProbe(ctx context.Context, task Task) error {
 	}
 	task.usedProbe.Store(stored)
 	return nil
+}
+
+// checkGeneration fails unless the generation before that of the task is still superseded or purged.
+func (e *Executor) checkGeneration(ctx context.Context, task Task) error {
+	epoch, title := e.config.Store.GetEpoch(), task.Title
+	previous := segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation-1)
+	if _, err := e.config.Store.Get(ctx, previous.Key(segment.TrackSuperseded, 0)); errors.Is(err, model.ErrNotFound) {
+		return errGenerationUndone
+	} else if err != nil && !errors.Is(err, model.ErrRetired) {
+		return err
+	}
+	task.usedProbe.Store(&usedProbe{epoch: epoch})
+	return nil
+}
+
+// repeatAfterRestore calls publish again if a restore can have undone some of its commits, and not the later ones.
+func (e *Executor) repeatAfterRestore(publish func() error) error {
+	for {
+		epoch := e.config.Store.GetEpoch()
+		if err := publish(); err != nil || !e.config.Store.MayBeRestoredSince(epoch) {
+			return err
+		}
+	}
 }
 
 // runWhileProbeIsStored calls publish after checkUsedProbe. If most store nodes restart meanwhile, it is cancelled and

@@ -100,6 +100,10 @@ func (e *interruptedEncoder) Encode(ctx context.Context, job encoder.Job, emit f
 	return e.pageEncoder.Encode(ctx, job, emit)
 }
 
+func runSynchronousSubtest(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
+}
+
 func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 	const beforeJob, duringEncode, duringPublish = 0, 1, 2
 	for name, testCase := range map[string]struct {
@@ -114,7 +118,7 @@ func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 		"during the publish":            {duringPublish, "new", "old", problem.VersionGone},
 		"during the publish, no probe":  {duringPublish, "", "old", ""},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSynchronousSubtest(t, name, func(t *testing.T) {
 			store, stale := newRestorableStore(), &interruptedEncoder{pageEncoder{page: "old"}, func() {}}
 			executeTask := store.newWorker(t, stale)
 			require.NoError(t, executeTask(segment.TrackManifest))

@@ -38,6 +38,9 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
 			index, segment.ProbeRevision)
 	}
+	if index == 0 && task.Title.Generation > 0 {
+		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
+	}
 	task.reportOpened()
 	task.waitForComparison = task.file.StartComparison(ctx)
 	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
