@@ -6,5 +6,6 @@
 - **Fix:** they also move them once a scheduler has reached under 98% of another's slots for 1 s, unless the two reach mostly
   different workers. The count now includes workers that take no claims, so a quarantine moves nothing. The status names the scheduler.
 - **Rejected:** relaying the slot count, which changes the format of a balance, and leaves the titles confined to fewer workers.
-- **Cost:** the other schedulers have all titles during the fault. If each scheduler loses different workers, each still takes its own slots for the capacity.
+- **Cost:** the other schedulers have all titles during the fault. For 30 s, `must_load` can still be too high.
+  If each scheduler loses different workers, each still takes its own slots for the capacity.
 - **Tests:** `TestDemandLeavesAnImpairedSchedulerWithItsAgeAndReturns` and `TestASchedulerYieldsToOneThatReachesItsWorkersAndMore` in internal/scheduler/schedulerclient.
