@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/source/sealed"
 )
 
 // destructiveCommandCases holds a case for each command that replaces or deletes files of the archive
@@ -602,15 +604,29 @@ func TestNewChunksGetTheModeOfTheReplacedManifest(t *testing.T) {
 	t.Parallel()
 	f := newCommandFixture(t)
 	f.createDirectory("archive")
-	f.runCommand("seal -i key first archive/talk.playhead")
+	f.runCommand("seal -i key first archive/draft.playhead")
+	f.renameFile("archive/draft.playhead", "archive/talk.playhead")
 	require.NoError(t, os.Chmod(f.getPath("archive/talk.playhead"), 0o604))
 	f.runCommand("seal -i key --force second archive/talk.playhead")
 	paths, err := filepath.Glob(f.getPath("archive/talk/*.age"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
+	directory, err := os.Stat(f.getPath("archive/talk"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o705, directory.Mode().Perm())
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		require.EqualValues(t, 0o604, info.Mode().Perm(), path)
 	}
+}
+
+func TestSealReadsAKeyFromAPipe(t *testing.T) {
+	t.Parallel()
+	f := newCommandFixture(t)
+	for _, input := range []string{"- <first", "archive/talk.playhead"} {
+		runProgram(t, "bash", "-c", `cd "$0" && mkdir -p archive && "$1" seal --force -i <(cat key) `+input+" archive/talk.playhead",
+			f.directory, playheadPath)
+	}
+	require.Len(t, f.listFiles("archive/talk/*"), 1)
 }

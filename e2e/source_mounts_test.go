@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +22,7 @@ import (
 // statusRefreshTime is the time after which a request makes a gateway ask the source again.
 const statusRefreshTime = 10500 * time.Millisecond
 
-// mountNamespace runs shell commands and a cluster in a private user and mount namespace.
+// mountNamespace runs shell commands and a cluster in a private user, mount and UTS namespace.
 type mountNamespace struct {
 	*testing.T
 	directory, enterCommand string
@@ -28,7 +30,7 @@ type mountNamespace struct {
 }
 
 func newMountNamespace(t *testing.T) *mountNamespace {
-	holder := exec.CommandContext(t.Context(), "unshare", "-rm", "sh", "-c", "echo; exec sleep 3600")
+	holder := exec.CommandContext(t.Context(), "unshare", "-rmu", "sh", "-c", "echo; exec sleep 3600")
 	output, err := holder.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, holder.Start())
@@ -37,7 +39,7 @@ func newMountNamespace(t *testing.T) *mountNamespace {
 		skipOutsideCI(t, "the test needs user and mount namespaces: %v", err)
 	}
 	n := &mountNamespace{T: t, directory: t.TempDir()}
-	n.enterCommand = fmt.Sprintf("nsenter -t %d -U -m --preserve-credentials", holder.Process.Pid)
+	n.enterCommand = fmt.Sprintf("nsenter -t %d -U -m -u --preserve-credentials", holder.Process.Pid)
 	wrapper := fmt.Sprintf("#!/bin/sh\nexec %s %q \"$@\"\n", n.enterCommand, playheadPath)
 	// A child process writes the file, so that no concurrent fork inherits a descriptor that would cause ETXTBSY.
 	runProgram(t, "sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, filepath.Join(n.directory, "playhead"), wrapper)
@@ -115,4 +117,39 @@ func TestUnmountedDiskIsNoDeletion(t *testing.T) {
 	n.runScript("mount --bind root archive; " + mountDisks + "; rm -r disks/*/week root/link.mp4 root/film.mp4")
 	n.restartCluster()
 	n.requireStatuses(paths, http.StatusNotFound, "deleted")
+}
+
+func TestDiskOfAFormerHostNameHidesNoDeletion(t *testing.T) {
+	t.Parallel()
+	n, paths := newMountNamespace(t), []string{"/v1/titles/film.mp4"}
+	n.runScript("mkdir archive first second; cp -p film.mp4 first; cp -p film.mp4 second; touch second/README")
+	for _, name := range []string{"first", "second"} {
+		n.runScript(fmt.Sprintf("hostname %[1]s; mount --bind %[1]s archive", name))
+		n.restartCluster()
+		n.requireStatuses(paths, http.StatusOK, name)
+		time.Sleep(2 * time.Second) // The gateway records the mounts in the background.
+	}
+	n.runScript("hostname third; rm second/film.mp4")
+	n.restartCluster()
+	n.requireStatuses(paths, http.StatusNotFound, "deleted")
+}
+
+func TestDeletionShowsWhileTheStoreCannotCommit(t *testing.T) {
+	t.Parallel()
+	source := createFilmSource(t, 4*time.Second)
+	require.NoError(t, os.WriteFile(filepath.Join(source, "README"), nil, 0o600))
+	cluster := startCluster(t, source, "--restart=false", "--worker-slots=1")
+	path, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
+	for _, name := range append([]string{"gateway-0"}, storeNames...) {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	require.NoError(t, os.Remove(filepath.Join(source, "film.mp4")))
+	for _, name := range append([]string{"gateway-0"}, storeNames[:2]...) {
+		_, err := cluster.StartNode(name)
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool {
+		response, err := http.Head(cluster.Gateways[0] + path)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusNotFound
+	}, changeTimeout, serverPollInterval)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/launcher"
 )
 
 func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
@@ -38,6 +39,9 @@ func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
 	for _, arguments := range [][]string{{"--stores=3"}, nil} {
 		cluster = startClusterIn(t, directory, buildFakeArguments(arguments...)...)
 		require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", directory), "any 1 of 3 nodes", "after the restore")
+		file, err := launcher.ReadClusterFile(directory)
+		require.NoError(t, err)
+		require.Len(t, file.ListAddresses(launcher.RoleStore), 3, "status reports a node that is no member")
 		require.NoError(t, cluster.Stop())
 	}
 }

@@ -9,7 +9,11 @@
   restarts and other gateways. A missing title is deleted only if all are mounted before and after the look-up. Subtitle
   files are unknown, not removed, while their title is missing.
 - **Rejected:** mount IDs and device numbers change at each mount. Directory times fail for mount points that are created at boot.
-- **Cost:** one small object for each played title that is not on `/`, and one listing in the store for each 404, which takes 3 ms instead of 1 ms. Without the store, an unknown
+- **Faults of the first fix,** found by an independent tester (a model): it listed the store for each 404, so a flood of unknown titles failed
+  healthy ones, and a deleted title was served after a loss of quorum. A log of all recorded mounts, which gateways cache, now spares the listing
+  while all are mounted, and at most 64 run at once. A former host name's record hid deletions; a later one for the same mount points now replaces it.
+- **Cost:** one small object for each played title that is not on `/`. While a logged mount is missing, a 404 takes 3 ms instead of 1 ms. Without the store, an unknown
   title answers `busy`. A title stays served until `purge` if its disk is gone for good, or if it moved to another
   disk and was deleted with no request in between. A title of an earlier release has only the old rule until its first request.
-- **Test:** `TestUnmountedDiskIsNoDeletion` in e2e, with real mounts, and `TestLinkIntoABareMountPointIsNoDeletion` in internal/source/objectstore.
+- **Test:** `TestUnmountedDiskIsNoDeletion`, `TestDiskOfAFormerHostNameHidesNoDeletion` and `TestDeletionShowsWhileTheStoreCannotCommit` in
+  e2e, and `TestLinkIntoABareMountPointIsNoDeletion` in internal/source/objectstore.

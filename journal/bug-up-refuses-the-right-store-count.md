@@ -5,5 +5,6 @@
   members. Without the flag, `up` grew the store.
 - **Cause:** a larger count was recorded as a growth before it was checked, and the number of members was derived from the highest ID ever used.
 - **Fix:** the count is pending until the running store accepts or refuses it. `up` asks the store for its members, and adds only as many as were requested.
-- **Cost:** a growth starts the nodes twice.
+  It runs no node beyond those, and waits for the repair if it adds nodes after a restore.
+- **Cost:** a growth, or a store with fewer members than it once had IDs, starts the nodes twice.
 - **Test:** `TestUpCountsMembersAndNotRemovedNodes` in e2e.

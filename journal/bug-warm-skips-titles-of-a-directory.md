@@ -11,3 +11,6 @@
   unmount, a bare mount point is an empty directory.
 - **Test:** `TestUnreadableDirectoriesFailTheRunAfterTheOtherTitles` in internal/warm, `TestListingIDGivesAScanThatStartedLaterOrAnError` in
   internal/gateway/titleindex and `TestCheckDirectoryFailsOnlyWithoutPermission` in internal/source/objectstore.
+
+The first fix took an empty `--manifests` directory for an unmounted one, and encoded nothing. A missing directory is now judged by the nearest
+one that exists: `TestDirectoryThatAnEmptyLocationLacksIsReadable`.

@@ -9,4 +9,4 @@
 
 The original reproduction fails in its set-up, which needs `onboard` to exit 0 for a wrong AES key. That is refused since the last chunk is
 authenticated. Its replacement onboards the right key and then writes a wrong one into the manifest, with the same checks. It shows the
-bug on 97a6821 and passes now, and its control passes on both.
+bug on 97a6821 and passes now, and its control passes on both. Another tester (a model) found it as strict as the original.

@@ -89,7 +89,7 @@ func (o *onboardOptions) completeConfig(location string) (err error) {
 	if config.Writer.Recipients, err = o.loadRecipients(); err != nil {
 		return err
 	}
-	if config.ManifestIdentities, err = sealed.LoadIdentities(o.identityFiles); err != nil {
+	if config.ManifestIdentities, err = o.loadIdentities(); err != nil {
 		return err
 	}
 	config.ShouldReplace, config.AreRecipientsExplicit = o.shouldReplace, len(o.recipients) > 0

@@ -59,7 +59,7 @@ func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
 		ExcludedPatterns:       appendNestedLocation(options.excludedPatterns, location, options.manifestLocation),
 		SuspectsOtherManifests: options.manifestLocation == "", IsListedName: archive.IsListedName, Parallelism: parallelRekeys,
 	}
-	identities, err := sealed.LoadIdentities(options.identityFiles)
+	identities, err := options.loadIdentities()
 	if err != nil || len(identities) == 0 {
 		return rekeyer, fmt.Errorf("--identity: %w", cmp.Or(err, errors.New("expected a key file")))
 	}

@@ -65,14 +65,14 @@ seal wrote for the replaced title are then deleted, if --identity opens it.`,
 	return command
 }
 
-func (o sealOptions) sealTitle(command *cobra.Command, inputLocation, outputLocation string) error {
+func (o *sealOptions) sealTitle(command *cobra.Command, inputLocation, outputLocation string) error {
 	ctx := command.Context()
 	// OUTPUT is read first, so that it is not overwritten with an older revision of itself.
 	writer, replaced, err := o.openWriter(ctx, outputLocation)
 	if err != nil {
 		return err
 	}
-	input, size, err := openSealInput(ctx, inputLocation, o.identityFiles)
+	input, size, err := openSealInput(ctx, inputLocation, o.identities)
 	if err != nil {
 		return fmt.Errorf("INPUT: %w", err)
 	}
@@ -104,7 +104,7 @@ func (r *nonEmptyReader) Read(buffer []byte) (int, error) {
 }
 
 // openSealInput returns the plaintext at location and its size, which is -1 if unknown. Reads fail once ctx is done.
-func openSealInput(ctx context.Context, location string, identityFiles []string) (io.Reader, int64, error) {
+func openSealInput(ctx context.Context, location string, identities []sealed.Identity) (io.Reader, int64, error) {
 	if location == "-" {
 		reader, writer := io.Pipe()
 		context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
@@ -119,7 +119,7 @@ func openSealInput(ctx context.Context, location string, identityFiles []string)
 	if err := cmp.Or(err, checkManifestLink(location, false)); err != nil {
 		return nil, 0, err
 	}
-	catalog, err := archive.New(store, archive.Config{IdentityFiles: identityFiles})
+	catalog, err := archive.New(store, archive.Config{Identities: identities})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -17,7 +17,7 @@ import (
 // writeChunkedTitle writes a title, and then deletes the chunks that seal wrote for the replaced manifest, because
 // the old keys open them. It returns the old chunks that it kept. Those that the replaced manifest does not list
 // can belong to a renamed title or to a run in progress.
-func (o sealOptions) writeChunkedTitle(
+func (o *sealOptions) writeChunkedTitle(
 	ctx context.Context, writer sealed.Writer, replaced objectstore.Object, plaintext io.Reader,
 ) (keptNames []string, err error) {
 	writtenNames, err := sealed.ListWrittenChunks(ctx, writer.Store, replaced.Name)
@@ -47,10 +47,10 @@ func (o sealOptions) writeChunkedTitle(
 }
 
 // listReplacedChunks returns the sorted chunk names of the manifest replaced, or none if --identity does not open it.
-func (o sealOptions) listReplacedChunks(
+func (o *sealOptions) listReplacedChunks(
 	ctx context.Context, store objectstore.Store, replaced objectstore.Object,
 ) ([]string, error) {
-	identities, err := sealed.LoadIdentities(o.identityFiles)
+	identities, err := o.loadIdentities()
 	if err != nil || len(identities) == 0 || replaced.Revision == "" {
 		return nil, err
 	}

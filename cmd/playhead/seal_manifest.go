@@ -50,7 +50,7 @@ func (o manifestOptions) writeManifest(ctx context.Context, location string, chu
 		return err
 	}
 	inspector := sealed.Inspector{Store: writer.Store}
-	if inspector.Identities, err = sealed.LoadIdentities(o.identityFiles); err != nil {
+	if inspector.Identities, err = o.loadIdentities(); err != nil {
 		return err
 	}
 	if o.aesKeyFile != "" {

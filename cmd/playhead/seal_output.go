@@ -16,6 +16,16 @@ import (
 type sealOutputOptions struct {
 	recipients, identityFiles []string
 	shouldReplace             bool
+	// identities is nil until loadIdentities has read identityFiles.
+	identities []sealed.Identity
+}
+
+// loadIdentities reads each file only once, because it can be a pipe.
+func (o *sealOutputOptions) loadIdentities() (_ []sealed.Identity, err error) {
+	if o.identities == nil {
+		o.identities, err = sealed.LoadIdentities(o.identityFiles)
+	}
+	return o.identities, err
 }
 
 func (o *sealOutputOptions) addFlags(command *cobra.Command) {
@@ -26,7 +36,7 @@ func (o *sealOutputOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&o.shouldReplace, "force", false, "replace OUTPUT if it exists")
 }
 
-func (o sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error) {
+func (o *sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error) {
 	for _, text := range o.recipients {
 		recipient, err := sealed.ParseRecipient(text)
 		if err != nil {
@@ -36,7 +46,7 @@ func (o sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error
 			recipients = append(recipients, recipient)
 		}
 	}
-	identities, err := sealed.LoadIdentities(o.identityFiles)
+	identities, err := o.loadIdentities()
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("--identity: %w", err)
@@ -49,7 +59,7 @@ func (o sealOutputOptions) loadRecipients() (recipients []age.Recipient, _ error
 }
 
 // openWriter returns a writer for the store that holds location, and the object that it may replace there.
-func (o sealOutputOptions) openWriter(
+func (o *sealOutputOptions) openWriter(
 	ctx context.Context, location string,
 ) (writer sealed.Writer, replaced objectstore.Object, err error) {
 	if writer.Recipients, err = o.loadRecipients(); err != nil {
@@ -67,7 +77,7 @@ func (o sealOutputOptions) openWriter(
 	case replaced.Revision != "" && !o.shouldReplace:
 		return writer, replaced, fmt.Errorf("%s exists: pass --force to replace it", location)
 	}
-	identities, err := sealed.LoadIdentities(o.identityFiles)
+	identities, err := o.loadIdentities()
 	if err == nil {
 		err = writer.CheckRecipientsKept(ctx, replaced, identities, len(o.recipients) > 0)
 	}

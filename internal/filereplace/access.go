@@ -13,6 +13,22 @@ const (
 	maxACLBytes  = 8 << 10
 )
 
+// CopyAccessToDirectory gives directory the owner and group of file, and lets all who can read file search it.
+// An account that may not do so gets the error from CopyAccess for the first file in directory.
+func CopyAccessToDirectory(directory, file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	status, readBits := info.Sys().(*syscall.Stat_t), info.Mode().Perm()&0o044
+	mode := 0o700 | readBits | readBits>>2
+	if _, err := unix.Fgetxattr(int(file.Fd()), aclAttribute, nil); err == nil {
+		mode |= 0o011 // The ACL of each file names its readers.
+	}
+	_, _, _ = directory.Chown(-1, int(status.Gid)), directory.Chown(int(status.Uid), -1), directory.Chmod(mode)
+	return nil
+}
+
 // CopyAccess gives file the owner, group, mode and ACL of replaced. If this account may not
 // set the owner or the group, it fails unless the mode keeps file readable for them.
 func CopyAccess(file, replaced *os.File) error {

@@ -3,6 +3,7 @@
 package launcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,13 +71,15 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	if err = runCluster(ctx, config); errors.Is(err, errLayoutChanged) {
-		return runCluster(ctx, config)
+	err = runCluster(ctx, config, 0)
+	if restart, needsRestart := errors.AsType[storeCountError](err); needsRestart {
+		return runCluster(ctx, config, int(restart))
 	}
 	return err
 }
 
-func runCluster(ctx context.Context, config Config) error {
+// runCluster starts storeCount store nodes, or all of the layout if that is 0.
+func runCluster(ctx context.Context, config Config, storeCount int) error {
 	storeLayout, err := resolveLayout(config.DataDirectory, config.NodeCounts[RoleStore])
 	if err != nil {
 		return err
@@ -86,7 +89,7 @@ func runCluster(ctx context.Context, config Config) error {
 	}
 	l := &launcher{layout: storeLayout, requestedStoreCount: config.NodeCounts[RoleStore]}
 	config.NodeCounts = maps.Clone(config.NodeCounts)
-	config.NodeCounts[RoleStore] = storeLayout.StoreCount
+	config.NodeCounts[RoleStore] = cmp.Or(storeCount, storeLayout.StoreCount)
 	var ports freeport.Allocator
 	defer ports.Close()
 	cluster, err := planCluster(config, &ports)

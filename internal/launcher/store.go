@@ -28,10 +28,14 @@ const (
 	growthAdviceTimeout = time.Minute
 )
 
-var (
-	errNeedsOperator = errors.New("the store needs an operator")
-	errLayoutChanged = errors.New("the cluster must start again with more store nodes")
-)
+var errNeedsOperator = errors.New("the store needs an operator")
+
+// storeCountError is the number of store nodes with which the cluster must start again.
+type storeCountError int
+
+func (e storeCountError) Error() string {
+	return fmt.Sprintf("the cluster must start again with %d store nodes", int(e))
+}
 
 func hasStoreFiles(directory string) bool {
 	paths, _ := fs.Glob(os.DirFS(directory), RoleStore+"-*/*") // The pattern is valid.
@@ -73,15 +77,17 @@ func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddres
 	highestID, err := l.checkStoreCount(ctx, store, reportWait)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
+	} else if highestID != len(storeAddresses) {
+		return storeCountError(highestID)
 	}
-	if err := l.growStore(ctx, store, storeAddresses[:highestID], reportWait); errors.Is(err, model.ErrFull) {
+	if err := l.growStore(ctx, store, storeAddresses, reportWait); errors.Is(err, model.ErrFull) {
 		return fmt.Errorf("%w: %w", errNeedsOperator, err)
 	} else if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	for offset, node := range nodes {
-		isUnused := node.Role == RoleStore && (offset >= highestID || store.GetRemovedNodes().Contains(model.NodeID(offset+1)))
-		if !isUnused && !l.waitForNode(ctx, node) {
+		isRemoved := node.Role == RoleStore && store.GetRemovedNodes().Contains(model.NodeID(offset+1))
+		if !isRemoved && !l.waitForNode(ctx, node) {
 			return context.Cause(ctx)
 		}
 	}
@@ -106,7 +112,7 @@ func (l *launcher) monitorStore(ctx context.Context, store *admin.Client, advice
 }
 
 // checkStoreCount compares the requested number of members with the store and the layout, whose removed nodes do not
-// count. It returns the highest ID that is to be a member, or errLayoutChanged after it has added nodes to the layout.
+// count. It returns the highest ID that is to be a member, and extends the layout up to that.
 func (l *launcher) checkStoreCount(ctx context.Context, store *admin.Client, reportWait func(error)) (int, error) {
 	var status storeclient.Status
 	err := retryUntilSuccess(ctx, func() (err error) {
@@ -136,7 +142,9 @@ func (l *launcher) applyStoreCount(memberCount, removedCount int) (int, error) {
 			l.printf("--stores is still %d, but `playhead store remove` has left %d nodes; to grow again, start once with --stores %[2]d",
 				requestedCount, l.layout.StoreCount-removedCount)
 		}
-		return min(max(highestID, memberCount+removedCount), l.layout.StoreCount), nil
+		highestID = min(max(highestID, memberCount+removedCount), l.layout.StoreCount)
+		l.layout.IsGrowing = l.layout.IsGrowing || highestID > memberCount+removedCount
+		return highestID, nil
 	case requestedCount < memberCount:
 		return 0, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
 			requestedCount, l.config.DataDirectory, memberCount)
@@ -145,11 +153,8 @@ func (l *launcher) applyStoreCount(memberCount, removedCount int) (int, error) {
 			requestedCount, model.MaxNodeCount-removedCount, removedCount)
 	default:
 		l.layout.RequestedCount, l.layout.IsGrowing = requestedCount, l.layout.IsGrowing || requestedCount > memberCount
-		if highestID <= l.layout.StoreCount {
-			return highestID, nil
-		}
-		l.layout.StoreCount = highestID
-		return 0, errLayoutChanged
+		l.layout.StoreCount = max(l.layout.StoreCount, highestID)
+		return highestID, nil
 	}
 }
 

@@ -3,7 +3,6 @@ package titles
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -12,12 +11,12 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // A missing title counts as deleted only while the mounts on which it was last found are mounted. A gateway
@@ -27,11 +26,13 @@ const (
 	mountRecordFormat = 1
 	// probeWaitTimeout bounds the wait for the probe of a title whose mounts are to be recorded.
 	probeWaitTimeout = time.Minute
+	// maxMountListings leaves most of maxSourceCalls to titles that exist.
+	maxMountListings = 64
 	// mountCacheBytes holds about 100,000 titles. mountBytes is the memory of an entry, and of each of its mounts.
 	mountCacheBytes, mountBytes = 32 << 20, 128
 )
 
-// mountRecord is an object in segment.TrackMounts. The last one of a Host and Scope replaces the earlier ones.
+// mountRecord is an object in segment.TrackMounts.
 type mountRecord struct {
 	Format int    `json:"format"`
 	Host   string `json:"host"`
@@ -52,6 +53,16 @@ type mountMemory struct {
 	inspector   source.MountInspector
 	host, scope string
 	byTitle     *otter.Cache[string, *titleMounts]
+	log         atomic.Pointer[mountLog]
+	listings    *semaphore.Weighted
+}
+
+// selectMounts returns the mounts of record as this host can check them. Another host can have its own copy of a disk.
+func (m *mountMemory) selectMounts(record mountRecord) []source.Mount {
+	if record.Host == m.host {
+		return record.Mounts
+	}
+	return clearFileSystemIDs(record.Mounts)
 }
 
 func newMountMemory(catalog source.Catalog) *mountMemory {
@@ -61,7 +72,7 @@ func newMountMemory(catalog source.Catalog) *mountMemory {
 	}
 	host, _ := os.Hostname()
 	return &mountMemory{
-		inspector: inspector, host: host, scope: inspector.GetMountScope(),
+		inspector: inspector, host: host, scope: inspector.GetMountScope(), listings: semaphore.NewWeighted(maxMountListings),
 		byTitle: otter.Must(&otter.Options[string, *titleMounts]{
 			MaximumWeight: mountCacheBytes,
 			Weigher:       func(id string, known *titleMounts) uint32 { return uint32(len(id) + mountBytes*(1+len(known.mounts))) },
@@ -87,7 +98,10 @@ func (r *Resolver) loadMountedStatus(ctx context.Context, id string, previous so
 
 // confirmAbsence repeats the look-up that gave status between two checks of the mounts, because they can change meanwhile.
 func (r *Resolver) confirmAbsence(ctx context.Context, id, name string, previous, status sourceStatus) (sourceStatus, error) {
-	expected, err := r.readExpectedMounts(ctx, id)
+	expected, err := r.listLoggedMounts(ctx)
+	if err != nil || len(expected) > 0 && r.mounts.inspector.CheckMounts(ctx, name, expected) != nil {
+		expected, err = r.readExpectedMounts(ctx, id)
+	}
 	if known, isKnown := r.mounts.byTitle.GetIfPresent(id); isKnown {
 		expected = append(expected, known.mounts...)
 	} else if err != nil && previous.notFoundErr == nil {
@@ -107,6 +121,10 @@ func (r *Resolver) confirmAbsence(ctx context.Context, id, name string, previous
 
 // readExpectedMounts returns the recorded mounts of the versions of title id that are neither replaced nor deleted.
 func (r *Resolver) readExpectedMounts(ctx context.Context, id string) (expected []source.Mount, _ error) {
+	if !r.mounts.listings.TryAcquire(1) {
+		return nil, fmt.Errorf("%d other missing titles are being looked up", maxMountListings)
+	}
+	defer r.mounts.listings.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
 	defer cancel()
 	entries, err := r.config.Store.ListEntries(ctx, id)
@@ -126,27 +144,27 @@ func (r *Resolver) readExpectedMounts(ctx context.Context, id string) (expected 
 	return expected, err
 }
 
-// readMountRecords returns this host's last record among the first count of version or, if
-// it has none, that of each other host. Another host can have its own copy, on other disks.
+// readMountRecords returns this host's last record among the first count of version. If it has none, it
+// returns the last one for each set of mount points, because other hosts can have other layouts.
 func (r *Resolver) readMountRecords(ctx context.Context, version segment.TitleVersion, count uint32) ([]mountRecord, error) {
 	var others []mountRecord
 	for ; count > 0; count-- {
-		object, err := r.config.Store.Get(ctx, version.Key(segment.TrackMounts, count-1))
-		if err != nil {
+		record, err := r.readMountRecord(ctx, version.Key(segment.TrackMounts, count-1))
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		var record mountRecord
-		if err := json.Unmarshal(object.Data, &record); err != nil || record.Format != mountRecordFormat {
-			return nil, fmt.Errorf("mount record %d is not JSON of format %d", count-1, mountRecordFormat)
-		}
-		isReplaced := slices.ContainsFunc(others, func(later mountRecord) bool { return later.Host == record.Host })
-		if record.Scope != r.mounts.scope || isReplaced {
+		case record.Scope != r.mounts.scope:
 			continue
-		} else if record.Host == r.mounts.host {
+		case record.Host == r.mounts.host:
 			return []mountRecord{record}, nil
 		}
-		record.Mounts = clearFileSystemIDs(record.Mounts)
-		others = append(others, record)
+		replacesRecord := func(later mountRecord) bool {
+			hasSamePoint := func(a, b source.Mount) bool { return a.Point == b.Point }
+			return later.Host == record.Host || slices.EqualFunc(later.Mounts, record.Mounts, hasSamePoint)
+		}
+		if record.Mounts = r.mounts.selectMounts(record); !slices.ContainsFunc(others, replacesRecord) {
+			others = append(others, record)
+		}
 	}
 	return others, nil
 }
@@ -209,10 +227,8 @@ func (r *Resolver) recordMounts(ref segment.TitleRef, known *titleMounts, isPart
 	if _, err := r.GetManifest(ctx, ref.ID, ref.TitleVersion, func() error { return nil }); err != nil {
 		return err
 	}
-	record := mountRecord{Format: mountRecordFormat, Host: r.mounts.host, Scope: r.mounts.scope, Mounts: known.mounts}
-	data, err := json.Marshal(record)
-	if err == nil {
-		_, _, err = r.config.Store.PublishContent(ctx, ref.Key(segment.TrackMounts, count), storeclient.Content{Data: data})
+	if err := r.logMounts(ctx, known.mounts); err != nil {
+		return err
 	}
-	return err
+	return r.publishMountRecord(ctx, ref.Key(segment.TrackMounts, count), known.mounts)
 }

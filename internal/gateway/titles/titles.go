@@ -83,6 +83,7 @@ func NewResolver(config Config) *Resolver {
 	r.inspector, _ = config.Catalog.(source.Inspector)
 	r.mounts = newMountMemory(config.Catalog)
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	r.watchMountLog()
 	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadMountedStatus), newPoller(r.lifetime, r.loadSidecars)
 	r.statuses.onLoad = r.startAudit
 	return r

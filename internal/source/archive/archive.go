@@ -46,6 +46,8 @@ type Config struct {
 	ManifestLocation string
 	// IdentityFiles hold age identities. Only Catalog.Open needs them.
 	IdentityFiles []string
+	// Identities follow those of IdentityFiles.
+	Identities []sealed.Identity
 	// CacheBytes bounds the plaintext held in memory. Zero means DefaultCacheBytes.
 	CacheBytes int64
 	// ChunkCacheBytes is the same for the ciphertext of AES-256-GCM chunks.
@@ -99,6 +101,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--identity: %w", err)
 	}
+	identities = append(identities, config.Identities...)
 	sourceDirectory, _ := store.(objectstore.DirectoryInspector)
 	var manifests objectstore.Store
 	if config.ManifestLocation != "" {

@@ -6,10 +6,19 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // maxLinkCount is the kernel's limit for one path.
 const maxLinkCount = 40
+
+// rootLifetime bounds the time for which ResolveName misses a changed link in a location.
+const rootLifetime = time.Second
+
+type resolvedRoot struct {
+	path       string
+	resolvedAt time.Time
+}
 
 // MakeAbsolute is filepath.Abs without access to a file system, and without removal of "..", which can follow a link.
 func MakeAbsolute(location string) string {
@@ -33,10 +42,25 @@ type Resolution struct {
 // visit before each access to a path, and fails only with an error of visit.
 func (t *Table) ResolvePath(location, name string, visit func(Position) error) (Resolution, error) {
 	root, exists, err := t.followElements("/", location, false, visit)
-	resolved := path.Join(root, name)
-	if exists {
-		resolved, exists, err = t.followElements(root, name, true, visit)
+	if !exists {
+		return Resolution{Position: t.locatePath(path.Join(root, name)), Root: root}, err
 	}
+	t.roots.Store(location, resolvedRoot{root, time.Now()})
+	return t.resolveWithin(root, name, visit)
+}
+
+// ResolveName is ResolvePath, but follows location only once in rootLifetime.
+func (t *Table) ResolveName(location, name string, visit func(Position) error) (Resolution, error) {
+	if value, isCached := t.roots.Load(location); isCached {
+		if root := value.(resolvedRoot); time.Since(root.resolvedAt).Abs() < rootLifetime {
+			return t.resolveWithin(root.path, name, visit)
+		}
+	}
+	return t.ResolvePath(location, name, visit)
+}
+
+func (t *Table) resolveWithin(root, name string, visit func(Position) error) (Resolution, error) {
+	resolved, exists, err := t.followElements(root, name, true, visit)
 	return Resolution{Position: t.locatePath(resolved), Root: root, Exists: exists}, err
 }
 

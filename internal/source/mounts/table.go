@@ -21,6 +21,8 @@ type Table struct {
 	entryByPoint map[string]*tableEntry
 	// fileSystemIDs caches the result of readFileSystemID for each mount point.
 	fileSystemIDs sync.Map
+	// roots maps a location to its resolvedRoot.
+	roots sync.Map
 }
 
 type tableEntry struct {

@@ -33,7 +33,7 @@ var errHung = errors.New("the file system does not answer")
 // context ends or its call times out. While that call blocks, later ones for the same file or file system fail at once.
 // A call first looks up its path element by element, so a blocked thread counts against the mount that blocks it.
 type callGuard struct {
-	// resolvePath is mounts.Table.ResolvePath for the name of an object.
+	// resolvePath is mounts.Table.ResolveName for the name of an object.
 	resolvePath func(name string, visit func(mounts.Position) error) (mounts.Resolution, error)
 	// probeDirectory makes a call that the file system of the directory cannot answer from a cache.
 	probeDirectory func(absolutePath string)

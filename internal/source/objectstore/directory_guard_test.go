@@ -157,6 +157,17 @@ func TestDirectoriesOfNodesFollowTheirContext(t *testing.T) {
 		_, err = store.Stat(ctx, "film.mp4")
 		require.ErrorIs(t, err, context.Canceled)
 	}
+	runHungStoreTest(t, "nothing", func(t *testing.T, _ *hungStore, store Store) {
+		step := callStep{mounts.Position{MountPoint: "/", Path: "/film"}, stepOperation}
+		for permits := &store.(guardedStore).guard.permits; ; { // No call for the file can start.
+			if released, _ := permits.acquirePermit(step); released != nil {
+				break
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		require.ErrorIs(t, store.ReadRange(ctx, Object{Name: "film"}, make([]byte, 5), 0), context.DeadlineExceeded)
+	})
 }
 
 // sendBurst starts more reads at once than there are permits, and waits until all have failed.

@@ -28,7 +28,7 @@ func newGuardedStore(store *directoryStore) guardedStore {
 	mounts.LoadTable() // mounts.WasUnmounted needs the table from before an unmount.
 	guard := newCallGuard()
 	guard.resolvePath = func(name string, visit func(mounts.Position) error) (mounts.Resolution, error) {
-		return mounts.LoadTable().ResolvePath(store.absoluteLocation, name, visit)
+		return mounts.LoadTable().ResolveName(store.absoluteLocation, name, visit)
 	}
 	guard.probeDirectory = func(absolutePath string) { _ = unix.Statfs(absolutePath, new(unix.Statfs_t)) }
 	store.guard = guard

@@ -89,8 +89,8 @@ func (s *directoryStore) checkDirectory(name string) error {
 	}
 	defer root.Close()
 	directory, err := root.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.checkMounted(root, name)
+	if errors.Is(err, fs.ErrNotExist) && name != "." {
+		return s.checkDirectory(path.Dir(name))
 	} else if err == nil {
 		defer directory.Close()
 		if mounts.WasUnmounted(s.resolveName(name).Path) && isEmptyDirectory(directory) {

@@ -38,7 +38,7 @@ func (s *directoryStore) recordMountedRoot(root sourceRoot) {
 }
 
 func (s *directoryStore) resolveName(name string) mounts.Resolution {
-	resolution, _ := mounts.LoadTable().ResolvePath(s.absoluteLocation, name, func(mounts.Position) error { return nil })
+	resolution, _ := mounts.LoadTable().ResolveName(s.absoluteLocation, name, func(mounts.Position) error { return nil })
 	return resolution
 }
 

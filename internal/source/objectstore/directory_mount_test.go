@@ -46,6 +46,12 @@ func TestLinkIntoABareMountPointIsNoDeletion(t *testing.T) {
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), err)
 }
 
+func TestDirectoryThatAnEmptyLocationLacksIsReadable(t *testing.T) {
+	store, err := Open(Config{Location: t.TempDir()})
+	require.NoError(t, err)
+	require.NoError(t, store.(DirectoryInspector).CheckDirectory(t.Context(), "course/week"))
+}
+
 func TestCheckDirectoryFailsOnlyWithoutPermission(t *testing.T) {
 	location := t.TempDir()
 	modeByName := map[string]os.FileMode{"unlistable": 0o100, "unsearchable": 0o400, "empty": 0o700, lostAndFoundName: 0}

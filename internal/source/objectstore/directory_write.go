@@ -86,7 +86,7 @@ func (s *directoryStore) writeFile(
 		return err
 	}
 	defer root.Close()
-	if err := root.MkdirAll(path.Dir(name), 0o777); err != nil {
+	if err := root.createDirectory(path.Dir(name), accessName); err != nil {
 		return err
 	}
 	// The temporary file is hidden, so it is never listed as a title.
@@ -117,6 +117,25 @@ func (s *directoryStore) writeFile(
 		err = root.syncParent(name)
 	}
 	return err
+}
+
+// createDirectory makes a missing directory searchable for those who can read the file accessName, if that exists.
+func (r sourceRoot) createDirectory(name, accessName string) error {
+	_, statErr := r.Stat(name)
+	if err := r.MkdirAll(name, 0o777); err != nil || statErr == nil {
+		return err
+	}
+	model, err := r.openRegularFile(accessName)
+	if err != nil {
+		return nil //nolint:nilerr // A new object has no access rights to keep.
+	}
+	defer model.Close()
+	directory, err := r.Open(name)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return filereplace.CopyAccessToDirectory(directory, model)
 }
 
 func (r sourceRoot) syncParent(name string) error {

@@ -33,7 +33,11 @@ func (c *Config) checkChunks(ctx context.Context, replaced objectstore.Object, c
 }
 
 // listShortChunks returns the indexes of the chunks below a size that at least half of them have.
+// One chunk alone can be short too.
 func listShortChunks(chunks []*sealed.Chunk) (indexes []int) {
+	if len(chunks) == 1 {
+		return []int{0}
+	}
 	countBySize, usualSize := map[int64]int{}, int64(0)
 	for _, chunk := range chunks {
 		if countBySize[chunk.Size]++; 2*countBySize[chunk.Size] >= len(chunks) {

@@ -196,6 +196,13 @@ func TestManifestOfAPartialCopyIsReplaced(t *testing.T) {
 	require.True(t, bytes.Equal(f.plaintext, plaintext))
 }
 
+func TestPartialFirstOfTwoChunksIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.plaintext = f.plaintext[:chunkBytes+lastChunkBytes]
+	f.writeObject("film/part-0", f.writeGCMTitle("film")[0][:chunkBytes-1000])
+	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+}
+
 func TestPartialMiddleChunkIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.writeObject("film/part-1", f.writeGCMTitle("film")[1][:1000])

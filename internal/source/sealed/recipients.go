@@ -28,7 +28,8 @@ func (w Writer) CheckRecipientsKept(
 	}
 	ownCount, foreignCount := countStanzas(head, identities)
 	if !areExplicit && foreignCount > 0 && ownCount+foreignCount > 1 || ownCount > 0 && len(w.Recipients) <= foreignCount {
-		return fmt.Errorf("%w, and also the key that --identity has, %.62s", newRecipientError(foreignCount), identities[0].Recipient)
+		return fmt.Errorf("%w, and also the key that --identity has, %.62s. To replace that key, "+
+			"add the new key's file to --identity, or write another OUTPUT", newRecipientError(foreignCount), identities[0].Recipient)
 	}
 	return nil
 }
