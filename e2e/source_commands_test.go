@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dimora/playhead/internal/source/sealed"
 )
 
 // destructiveCommandCases holds a case for each command that replaces or deletes files of the archive
