@@ -48,6 +48,9 @@ const (
 	HealthHealthy    = "healthy"
 )
 
+// DetailCannotPublish is the Node.Detail of a running worker that takes no claims because it cannot publish.
+const DetailCannotPublish = "cannot publish"
+
 // Fault is one thing that is wrong with a cluster.
 type Fault struct {
 	// Health is the value of Status.Health that the fault implies.

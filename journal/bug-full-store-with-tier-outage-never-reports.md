@@ -6,8 +6,7 @@
 
 **Cause.** Every publish retried for its whole minute. The worker lost its lease meanwhile, so its failure was dropped.
 
-**Fix.** Once no node has had a writable tier for 50 s, a publish to full nodes fails at once. Until then the status can still blame the
-waiting workers.
+**Fix.** Once no node has had a writable tier for 50 s, a publish to full nodes fails at once.
 
 **Cost.** None.
 

@@ -14,9 +14,11 @@ import (
 
 const (
 	maxMustLoad = 0.9
-	// A store node refuses look-ahead work at nearlyFullRatio of its capacity, and publishes at fullRatio.
-	nearlyFullRatio = 0.9
-	fullRatio       = 0.97
+	// A store node refuses background work at backgroundFullRatio of its capacity, look-ahead work at nearlyFullRatio,
+	// and publishes at fullRatio.
+	backgroundFullRatio = 0.8
+	nearlyFullRatio     = 0.9
+	fullRatio           = 0.97
 )
 
 var healthOrder = []string{client.HealthFailing, client.HealthDegraded, client.HealthOverloaded}
@@ -34,9 +36,20 @@ func AssessStatus(status *client.Status) {
 		faults.addFault(client.HealthFailing, "%s", text)
 	}
 	faults.addStoreFaults(&status.Store)
-	faults.addLoadFaults(status)
+	// Workers keep their publishes, and take no claims, while full store nodes may still free space in a cold tier.
+	isStoreFull := isOutOfSpace(status.Store.Members)
+	isWaitingForSpace := func(node client.Node) bool { return isStoreFull && node.Detail == client.DetailCannotPublish }
+	if slices.ContainsFunc(status.Nodes, isWaitingForSpace) {
+		faults.addFault(client.HealthFailing, "new segments wait for space on the store nodes")
+	} else {
+		faults.addLoadFaults(status)
+	}
+	if status.OverdueCount > 0 {
+		faults.addFault(client.HealthOverloaded,
+			"%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
+	}
 	for _, node := range status.Nodes {
-		if !node.IsHealthy && node.Role != "store" {
+		if !node.IsHealthy && node.Role != "store" && !isWaitingForSpace(node) {
 			faults.addFault(client.HealthDegraded, "%s: %s", node.Name, node.Detail)
 		}
 	}
@@ -62,6 +75,10 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 	if hasSpaceForPublishes(store.Members) || hasWritableColdTier(store) {
 		fullHealth = client.HealthDegraded
 	}
+	advice := "purge titles or add store nodes"
+	if store.ColdTier != nil && !store.ColdTier.IsWritable {
+		advice = "make the cold tier writable, or add store nodes" // A purge waits for the tier too.
+	}
 	for _, member := range store.Members {
 		name := fmt.Sprintf("store node %d", member.ID)
 		isNamed := slices.ContainsFunc(*l, func(fault client.Fault) bool { return strings.HasPrefix(fault.Detail, name+" ") })
@@ -69,13 +86,25 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 		if member.State != "healthy" && member.State != "lost" && !isNamed {
 			l.addFault(client.HealthDegraded, "%s is %s", name, member.State)
 		}
-		const advice = "purge titles or add store nodes"
 		if ratio := float64(member.DiskUsedBytes) / float64(member.DiskTotalBytes); ratio >= fullRatio {
 			l.addFault(fullHealth, "%s is full: %s", name, advice)
 		} else if ratio >= nearlyFullRatio {
 			l.addFault(client.HealthDegraded, "%s is %.0f%% full: %s", name, 100*ratio, advice)
 		}
 	}
+}
+
+// isOutOfSpace reports whether a publish may have to wait for a full member. That needs most members to be nearly full.
+func isOutOfSpace(members []client.StoreMember) bool {
+	countMembers := func(minRatio float64) (count int) {
+		for _, member := range members {
+			if float64(member.DiskUsedBytes)/float64(member.DiskTotalBytes) >= minRatio {
+				count++
+			}
+		}
+		return count
+	}
+	return countMembers(fullRatio) > 0 && countMembers(backgroundFullRatio) > len(members)/2
 }
 
 func hasWritableColdTier(store *client.StoreStatus) bool {
@@ -105,9 +134,6 @@ func (l *faultList) addLoadFaults(status *client.Status) {
 	if status.WaitingSessionCount > 0 && slices.Contains(status.BusyTiers, client.TierSoon) {
 		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: %s", status.WaitingSessionCount,
 			adviseOnLimit(status.AdmissionLimit))
-	}
-	if status.OverdueCount > 0 {
-		l.addFault(client.HealthOverloaded, "%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
 	}
 }
 

@@ -44,6 +44,26 @@ func TestAFullMinorityOfDisksIsDegraded(t *testing.T) {
 	}
 }
 
+func TestWorkersThatWaitForSpaceDuringAColdTierOutageAreNoFault(t *testing.T) {
+	listFaults := func(workerDetail string, usedBytes ...int64) (details string) {
+		status := client.Status{
+			HasSchedulerData: true, Nodes: []client.Node{{Name: "worker-0", Role: "worker", Detail: workerDetail}},
+			Store: client.StoreStatus{Members: listMembers(usedBytes...), ColdTier: &client.ColdTierStatus{}},
+		}
+		AssessStatus(&status)
+		require.Equal(t, client.HealthFailing, status.Health)
+		for _, fault := range status.Faults {
+			details += fault.Detail + "\n"
+		}
+		return details
+	}
+	details := listFaults(client.DetailCannotPublish, 970, 960, 950)
+	require.NotContains(t, details, "worker")
+	require.Contains(t, details, "make the cold tier writable")
+	require.Contains(t, listFaults(client.DetailCannotPublish, 970, 500, 500), "worker-0: cannot publish")
+	require.Contains(t, listFaults("sends no heartbeats", 970, 970, 970), "no worker takes claims")
+}
+
 func describeStore(segmentCount int64, usedBytes ...int64) client.StoreStatus {
 	return client.StoreStatus{SegmentCount: segmentCount, Members: listMembers(usedBytes...)}
 }

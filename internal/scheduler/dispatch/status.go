@@ -86,7 +86,7 @@ func (p *workerPool) describeWorker(w *worker) client.Node {
 	case p.isFaulty(w):
 		node.IsHealthy, node.Detail = true, "fails where other workers succeed: "+w.faults.lastErr.Error()
 	case !node.IsHealthy:
-		node.IsRunning, node.Detail = true, "cannot publish"
+		node.IsRunning, node.Detail = true, client.DetailCannotPublish
 	}
 	return node
 }
