@@ -13,4 +13,5 @@ recodes.
 
 **Cost.** A round lists the titles even if the measurement then shows no excess. Not measured.
 
-**Test.** TestConcurrentRetentionRoundsPurgeNoTitleTooMany.
+**Test.** TestConcurrentRetentionRoundsPurgeNoTitleTooMany. It and the test that had failed each passed 40 of 40 runs on four saturated cores, beside
+synced writes of 300 MB.

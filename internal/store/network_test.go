@@ -30,6 +30,9 @@ const (
 	deliveryInterval = 5 * time.Millisecond
 )
 
+// expectedFailurePattern matches the message of knownbug.Report.
+var expectedFailurePattern = regexp.MustCompile(`expected failure: .*`)
+
 // runInVirtualTime passes test a healthy cluster on a simulated network. Computation and disk access take
 // no virtual time, so rates do not depend on the machine or its load.
 //
@@ -46,8 +49,13 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 	command.Args = append(command.Args, fmt.Sprint("-scale-divisor=", *scaleDivisor))
 	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
 	command.Env = append(command.Env, "TMPDIR="+chooseDataDirectory(t))
-	command.Stdout, command.Stderr = t.Output(), t.Output()
+	var output strings.Builder
+	command.Stdout = io.MultiWriter(t.Output(), &output)
+	command.Stderr = command.Stdout
 	require.NoError(t, command.Run())
+	if symptom := expectedFailurePattern.FindString(output.String()); symptom != "" {
+		t.Skip(symptom)
+	}
 }
 
 // chooseDataDirectory prefers memory, because the virtual clock waits for each sync. Containers often have too little.

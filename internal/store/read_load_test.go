@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -104,8 +106,10 @@ func TestReadsAndRepairsCauseNoLatePublish(t *testing.T) {
 func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
 	// Each message of an election waits for 55 ms behind the reads.
 	const phaseDuration, electionDuration = 2 * time.Second, 500 * time.Millisecond
-	checkPhase := func(name string, maxLatency time.Duration) {
-		assert.Less(f.t, f.measurePhase(name, phaseDuration).getLatency(100), maxLatency)
+	checkPhase := func(name string, maxLatency time.Duration) time.Duration {
+		latency := f.measurePhase(name, phaseDuration).getLatency(100)
+		assert.Less(f.t, latency, maxLatency)
+		return latency
 	}
 	f.startWorkers()
 	f.offerLoad(bytesPerSecond)
@@ -113,7 +117,7 @@ func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
 	checkPhase("reads", maxTimelyLatency)
 	destroyed := f.listLeaderFirst()[:2]
 	killNodes(destroyed...)
-	checkPhase("fault", maxTimelyLatency+electionDuration)
+	faultLatency := checkPhase("fault", maxTimelyLatency+electionDuration)
 	destroyNodes(destroyed...)
 	startNodes(destroyed...)
 	checkPhase("recovery", maxTimelyLatency)
@@ -123,4 +127,7 @@ func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
 	f.t.Logf("reads: %.2f MB/s, then %.0f repairs", readGoodput/1e6, repairCount)
 	assert.Greater(f.t, readGoodput, 2*bytesPerSecond)
 	assert.Positive(f.t, repairCount)
+	if faultLatency >= maxTimelyLatency {
+		knownbug.Report(f.t, fmt.Errorf("a publish took %v during the election, expected less than %v", faultLatency, maxTimelyLatency))
+	}
 }

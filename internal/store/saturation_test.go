@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -48,14 +50,52 @@ func (f *fleet) checkRecovery(roofline float64) {
 	backlogSeconds := min(float64(f.pendingBytes.Load())/roofline, overloadRatio*workerMaxPublishAge.Seconds())
 	loadRatio := min(normalLoadRatio, minRooflineRatio-backlogSeconds/recoveryTimeout.Seconds())
 	f.t.Logf("backlog of %.1f s, load ratio %.2f", float64(f.pendingBytes.Load())/roofline, loadRatio)
+	assert.NoError(f.t, f.measureRecovery(roofline, loadRatio))
+}
+
+// measureRecovery offers loadRatio for recoveryTimeout, and returns an error unless the service is normal afterwards.
+func (f *fleet) measureRecovery(roofline, loadRatio float64) error {
 	f.offerLoad(loadRatio * roofline)
 	f.measurePhase("recovery", recoveryTimeout)
 	f.offerLoad(normalLoadRatio * roofline)
-	phase := f.measurePhase("normal", 2*time.Second)
-	assert.Less(f.t, phase.getLatency(100), maxNormalLatency)
-	assert.False(f.t, f.client.GetPublishCapacity().IsLimit())
-	for index, worker := range f.workers {
-		require.True(f.t, worker.isTakingClaims(), "worker %d", index)
+	if latency := f.measurePhase("normal", 2*time.Second).getLatency(100); latency >= maxNormalLatency {
+		return fmt.Errorf("a publish took %v after the recovery, expected less than %v", latency, maxNormalLatency)
+	}
+	if capacity := f.client.GetPublishCapacity(); capacity.IsLimit() {
+		return fmt.Errorf("the store is still the limit: %+v", capacity)
+	}
+	if index := slices.IndexFunc(f.workers, func(worker *simulatedWorker) bool { return !worker.isTakingClaims() }); index >= 0 {
+		return fmt.Errorf("worker %d takes no claims", index)
+	}
+	return nil
+}
+
+// These are the scenarios for which checkRecovery lowers the load below normalLoadRatio.
+func TestSaturatedStoreRecoversAtNormalLoad(t *testing.T) {
+	t.Parallel()
+	for name, causeOverload := range map[string]func(*fleet) (roofline float64){
+		"restarted workers": func(f *fleet) float64 {
+			f.startOverload(fullRoofline)
+			f.stopWorkers()
+			f.startOverload(fullRoofline)
+			f.measurePhase("overload", measurementInterval)
+			return fullRoofline
+		},
+		"four dead nodes": func(f *fleet) float64 {
+			dead := f.stopFourNodesInOverload()
+			f.measurePhase("overload", measurementInterval)
+			startNodes(dead...)
+			return fullRoofline
+		},
+		"processors": func(f *fleet) float64 {
+			roofline := f.startProcessorOverload()
+			f.measurePhase("overload", measurementInterval)
+			return roofline
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, func(t *testing.T, f *fleet) { knownbug.Report(t, f.measureRecovery(causeOverload(f), normalLoadRatio)) })
+		})
 	}
 }
 
@@ -144,12 +184,17 @@ func TestSaturatedLinksDelayAnElectionByUnderASecond(t *testing.T) {
 	})
 }
 
+func (f *fleet) stopFourNodesInOverload() (dead []*testNode) {
+	f.startOverload(fullRoofline)
+	dead = f.listLeaderFirst()[:4]
+	stopNodes(dead...)
+	f.measurePhase("fault", 2*time.Second)
+	return dead
+}
+
 func TestSaturatedLinksWithFourDeadNodes(t *testing.T) {
 	runFleet(t, func(_ *testing.T, f *fleet) {
-		f.startOverload(fullRoofline)
-		dead := f.listLeaderFirst()[:4]
-		stopNodes(dead...)
-		f.measurePhase("fault", 2*time.Second)
+		dead := f.stopFourNodesInOverload()
 		f.checkOverload(fleetLinkBytesPerSecond, 1)
 		startNodes(dead...)
 		f.checkRecovery(fullRoofline)
@@ -172,19 +217,25 @@ func TestStallOfAllLinksDoesNotLowerK(t *testing.T) {
 	})
 }
 
-// One queue for both directions stands for a node's cores, which pay for each packet and each byte.
-func TestSaturatedProcessors(t *testing.T) {
+// startProcessorOverload models a node's cores, which pay for each packet and each byte, as one queue for both directions.
+func (f *fleet) startProcessorOverload() (roofline float64) {
 	// Larger segments keep the share of heartbeats and Raft messages near that of real nodes.
 	const scaleFactor, secondsPerPacket = 3, 15e-6
+	f.data = newRandomBytes(scaleFactor * fleetSegmentBytes)
+	for _, n := range f.nodes {
+		processor := &simulatedLink{secondsPerByte: 1 / (scaleFactor * fleetLinkBytesPerSecond), secondsPerPacket: secondsPerPacket}
+		n.port.host.setLinks(processor, processor)
+	}
+	f.startOverload(scaleFactor * fullRoofline)
+	return scaleFactor * fullRoofline
+}
+
+// The roofline counts only shard bytes. Packets and Raft's entries take 13.5% of the leader's queue, which is never idle.
+func TestSaturatedProcessors(t *testing.T) {
 	runFleet(t, func(_ *testing.T, f *fleet) {
-		f.data = newRandomBytes(scaleFactor * fleetSegmentBytes)
-		for _, n := range f.nodes {
-			processor := &simulatedLink{secondsPerByte: 1 / (scaleFactor * fleetLinkBytesPerSecond), secondsPerPacket: secondsPerPacket}
-			n.port.host.setLinks(processor, processor)
-		}
-		f.startOverload(scaleFactor * fullRoofline)
-		f.checkOverload(scaleFactor*fullRoofline, fullDataShardCount)
-		f.checkRecovery(scaleFactor * fullRoofline)
+		roofline := f.startProcessorOverload()
+		f.checkOverload(roofline, fullDataShardCount)
+		f.checkRecovery(roofline)
 	})
 }
 
@@ -202,7 +253,7 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 		f.measurePhase("restored", 4*time.Second)
 		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
 		host.pauseLinks() // The recodes of the earlier phases are still running.
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), time.Second)
+		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
 	})
 }
 
@@ -241,7 +292,12 @@ func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
 		stopNodes(nodes[1:5]...)
 		f.measurePhase("fault", 2*time.Second)
 		// One measurementInterval has only 50 commits, so the uploads in progress at its ends shift the rate by up to 10%.
-		assert.GreaterOrEqual(t, f.measurePhase("overload", 3*measurementInterval).goodput, minRooflineRatio*linkBytesPerSecond)
+		const minGoodput = minRooflineRatio * linkBytesPerSecond
+		firstGoodput := f.measurePhase("overload", measurementInterval).goodput
+		assert.GreaterOrEqual(t, (firstGoodput+2*f.measurePhase("overload", 2*measurementInterval).goodput)/3, minGoodput)
 		assert.Equal(t, term, nodes[0].getCounter("playhead_consensus_term"))
+		if firstGoodput < minGoodput {
+			knownbug.Report(t, fmt.Errorf("the goodput of the first interval is %.0f B/s, expected %.0f", firstGoodput, minGoodput))
+		}
 	})
 }
