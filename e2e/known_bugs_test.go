@@ -49,12 +49,15 @@ func runBugScript(t *testing.T, script string) (symptom error) {
 	requirePrograms(t, "unshare", "ip", "python3")
 	ctx, cancel := context.WithTimeout(t.Context(), knownBugTimeout)
 	defer cancel()
-	supportDirectory, err := filepath.Abs("knownbugs/support")
+	checkout, err := filepath.Abs("..")
 	require.NoError(t, err)
+	// The workers of nginx run as another user.
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755))
 	command := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--mount-proc", "--kill-child",
 		"sh", "-c", `ip link set lo up || exit 2; python3 -B "$0"; exit $?`, script)
-	command.Env = append(os.Environ(),
-		"PYTHONPATH="+supportDirectory, "PLAYHEAD_BIN="+filepath.Dir(playheadPath), "TMPDIR="+t.TempDir())
+	command.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(checkout, "e2e/knownbugs/support"),
+		"PLAYHEAD_SRC="+checkout, "PLAYHEAD_BIN="+filepath.Dir(playheadPath), "TMPDIR="+directory)
 	outputBytes, err := command.CombinedOutput()
 	if err == nil {
 		return nil
