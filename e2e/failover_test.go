@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,13 +20,15 @@ import (
 )
 
 type failoverViewer struct {
-	isStock       bool
-	receivedCount atomic.Int64
+	isStock        bool
+	renditionIndex int
+	rate           float64
+	receivedCount  atomic.Int64
 }
 
 // playTitle requests a segment every 2 s until ctx is done, and tries the next gateway if one does not answer.
 func (v *failoverViewer) playTitle(ctx context.Context, gatewayURLs []string, title *client.Title) {
-	sessionID, track := title.ID, title.Renditions[1]
+	sessionID, track := title.ID, title.Renditions[v.renditionIndex]
 	if v.isStock {
 		sessionID = sessions.MintedPrefix + title.ID
 	}
@@ -34,9 +37,13 @@ func (v *failoverViewer) playTitle(ctx context.Context, gatewayURLs []string, ti
 		nextAt := time.Now().Add(segment.Duration)
 		if !v.isStock {
 			_, _ = gateway.WaitForAdmission(ctx, sessionID,
-				client.Demand{Title: title.ID, Rendition: track.Name, PositionSeconds: float64(2 * index), Rate: 1})
+				client.Demand{Title: title.ID, Rendition: track.Name, PositionSeconds: float64(2 * index), Rate: v.rate})
 		}
-		_, err := gateway.GetSegment(ctx, client.SegmentRequest{URL: track.FormatSegmentURL(index), SessionID: sessionID})
+		request := client.SegmentRequest{URL: track.FormatSegmentURL(index), SessionID: sessionID}
+		if v.rate != 1 {
+			request.CMCD = fmt.Sprint("pr=", v.rate)
+		}
+		_, err := gateway.GetSegment(ctx, request)
 		if err == nil {
 			v.receivedCount.Add(1)
 		} else if _, isResponse := errors.AsType[*client.Problem](err); !isResponse {
@@ -48,30 +55,65 @@ func (v *failoverViewer) playTitle(ctx context.Context, gatewayURLs []string, ti
 
 func TestPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
 	t.Parallel()
-	t.Run("stock", func(t *testing.T) { checkAdmissionThroughFailovers(t, true) })
-	t.Run("api", func(t *testing.T) { checkAdmissionThroughFailovers(t, false) })
+	for name, isStock := range map[string]bool{"stock": true, "api": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// A viewer needs 0.7 slots, or more on a busy machine. At any speed the first is admitted, and no second one fits.
+			checkAdmissionThroughFailovers(t, failoverCase{
+				fakeCost: "1400ms", playingCount: 1, isFirstStock: isStock, playingRendition: 1, waitingRendition: 1, waitingRate: 1,
+			})
+		})
+	}
 }
 
-func checkAdmissionThroughFailovers(t *testing.T, isStock bool) {
-	t.Parallel()
-	// A viewer needs 0.7 slots, or more on a busy machine. At any speed the first is admitted, and no second one fits.
-	cluster := startCluster(t, "--restart=false", "--encoder", "fake", "--fake-cost", "1400ms", "--fake-segment-bytes", "4096",
+// This test is not parallel, because both viewers fit on the slot only if its encodes have a core.
+func TestTwoPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
+	// A waiting viewer needs 0.85 slots, which are free only if the playing viewers, with 0.15 each, are not counted.
+	checkAdmissionThroughFailovers(t, failoverCase{
+		fakeCost: "500ms", playingCount: 2, isFirstStock: true, waitingRendition: 2, waitingRate: 2,
+	})
+}
+
+// failoverCase describes viewers that are alternately stock players and not.
+type failoverCase struct {
+	fakeCost                           string
+	playingCount                       int
+	isFirstStock                       bool
+	playingRendition, waitingRendition int
+	waitingRate                        float64
+}
+
+func checkAdmissionThroughFailovers(t *testing.T, test failoverCase) {
+	cluster := startCluster(t, "--restart=false", "--encoder", "fake", "--fake-cost", test.fakeCost, "--fake-segment-bytes", "4096",
 		"--gateways", "2", "--schedulers", "2", "--workers", "1", "--worker-slots", "1")
-	const playingCount, waitingCount = 1, 12
-	var viewers [playingCount + waitingCount]failoverViewer
+	const waitingCount = 12
+	playingCount := test.playingCount
+	viewers := make([]failoverViewer, playingCount+waitingCount)
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	requireProgress := func(phase string) {
-		expectedCount := viewers[0].receivedCount.Load() + 3
-		require.Eventually(t, func() bool { return viewers[0].receivedCount.Load() >= expectedCount },
-			time.Minute, serverPollInterval, "playback after %s", phase)
+		expectedCounts := make([]int64, playingCount)
+		for number := range expectedCounts {
+			expectedCounts[number] = viewers[number].receivedCount.Load() + 3
+		}
+		require.Eventually(t, func() bool {
+			for number, expectedCount := range expectedCounts {
+				if viewers[number].receivedCount.Load() < expectedCount {
+					return false
+				}
+			}
+			return true
+		}, time.Minute, serverPollInterval, "playback after %s", phase)
 		for number := playingCount; number < len(viewers); number++ {
 			require.Zero(t, viewers[number].receivedCount.Load(), "viewer %d was admitted to a full cluster after %s", number, phase)
 		}
 	}
 	for number := range viewers {
 		started := &viewers[number]
-		started.isStock = isStock == (number%2 == 0)
+		started.isStock, started.renditionIndex, started.rate = test.isFirstStock == (number%2 == 0), test.playingRendition, 1
+		if number >= playingCount {
+			started.renditionIndex, started.rate = test.waitingRendition, test.waitingRate
+		}
 		title, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetTitle(t.Context(), fake.FormatTitleID(number))
 		require.NoError(t, err)
 		group.Go(func() { started.playTitle(t.Context(), cluster.Gateways, title) })
