@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"runtime"
 	"sync"
 	"syscall"
@@ -27,8 +28,9 @@ const (
 	// a share the kernel's queue outgrows the timeouts, also those of playing viewers who reconnect.
 	filterCount    = 8
 	filterInterval = 50 * time.Millisecond
-	maxPassedCount = 1024
-	maxPeekedBytes = 4 << 10
+	// The filters hold a quarter of the limit on open files, within these bounds, so that the kernel's queue stays short.
+	minPassedCount, maxPassedCount = 256, 32 << 10
+	maxPeekedBytes                 = 4 << 10
 	// Accept yields to the requests in progress after acceptBatchSize connections. Clients answer a delay with
 	// more connections, whose setup would otherwise take the CPU from those requests and raise the delay.
 	acceptBatchSize = 64
@@ -42,7 +44,9 @@ type filteringListener struct {
 	// tokenKeys is nil if every request is allowed.
 	tokenKeys *token.Keys
 	// passed is nil unless sessions wait. It then has the descriptors of the connections that need a handler.
-	passed      chan int
+	passed chan int
+	// prioritized has those of started sessions instead, which would otherwise time out behind a surge.
+	prioritized chan int
 	acceptCount int
 }
 
@@ -56,11 +60,14 @@ func (l *filteringListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.passed = make(chan int, maxPassedCount)
-		go l.runFilters(socket, l.passed)
+		var fileLimit syscall.Rlimit
+		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
+		l.passed = make(chan int, min(max(fileLimit.Cur/4, minPassedCount), maxPassedCount))
+		l.prioritized = make(chan int, minPassedCount)
+		go l.runFilters(socket, l.passed, l.prioritized)
 	}
 	if l.passed != nil {
-		for descriptor := range l.passed {
+		for descriptor, isOpen := l.receiveDescriptor(); isOpen; descriptor, isOpen = l.receiveDescriptor() {
 			if connection := openConnection(descriptor); connection != nil {
 				return connection, nil
 			}
@@ -70,8 +77,24 @@ func (l *filteringListener) Accept() (net.Conn, error) {
 	return l.TCPListener.Accept()
 }
 
+// receiveDescriptor returns the next of prioritized, or else of passed. isOpen is false after the last of both.
+func (l *filteringListener) receiveDescriptor() (descriptor int, isOpen bool) {
+	if len(l.prioritized) > 0 {
+		return <-l.prioritized, true
+	}
+	select {
+	case descriptor = <-l.prioritized:
+		return descriptor, true
+	case descriptor, isOpen = <-l.passed:
+	}
+	if !isOpen && len(l.prioritized) > 0 {
+		return <-l.prioritized, true
+	}
+	return descriptor, isOpen
+}
+
 // runFilters closes passed when no session waits, or socket is closed.
-func (l *filteringListener) runFilters(socket syscall.RawConn, passed chan<- int) {
+func (l *filteringListener) runFilters(socket syscall.RawConn, passed, prioritized chan<- int) {
 	defer close(passed)
 	var filters sync.WaitGroup
 	defer filters.Wait()
@@ -85,10 +108,15 @@ func (l *filteringListener) runFilters(socket syscall.RawConn, passed chan<- int
 				}) != nil {
 					return
 				}
-				switch {
-				case err != nil:
+				if err != nil {
 					time.Sleep(filterInterval)
-				case l.deferStatement(accepted, buffer):
+					continue
+				}
+				byteCount, _, _ := unix.Recvfrom(accepted, buffer, unix.MSG_PEEK)
+				switch request := buffer[:max(byteCount, 0)]; {
+				case l.table.HasStartedSession(findSessionName(request)):
+					prioritized <- accepted
+				case l.deferStatement(accepted, request):
 					_ = unix.Close(accepted)
 				default:
 					passed <- accepted
@@ -116,10 +144,8 @@ func isAbandoned(descriptor int) bool {
 		time.Duration(info.Last_data_recv)*time.Millisecond >= minAbandonedAge
 }
 
-// deferStatement reports whether it has answered the first request on descriptor. It overwrites buffer.
-func (l *filteringListener) deferStatement(descriptor int, buffer []byte) bool {
-	byteCount, _, _ := unix.Recvfrom(descriptor, buffer, unix.MSG_PEEK)
-	request := buffer[:max(byteCount, 0)]
+// deferStatement reports whether it has answered request, the first on descriptor. It overwrites request.
+func (l *filteringListener) deferStatement(descriptor int, request []byte) bool {
 	name := findStatingSession(request)
 	if name == "" || !l.isAuthorized(request) {
 		return false
@@ -142,6 +168,16 @@ func (l *filteringListener) isAuthorized(statement []byte) bool {
 	}
 	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(statement), len(statement)))
 	return err == nil && httpapi.IsStatementAuthorized(l.tokenKeys, request)
+}
+
+var sessionNamePattern = regexp.MustCompile(`^[A-Z]+ (?:/v1/sessions/|\S*[?&]session=)([^/?& ]+)`)
+
+// findSessionName returns the session in the request line of request, or "".
+func findSessionName(request []byte) string {
+	if match := sessionNamePattern.FindSubmatch(request); match != nil {
+		return string(match[1])
+	}
+	return ""
 }
 
 // findStatingSession returns the session name if request is a complete demand statement. It returns ""

@@ -78,6 +78,28 @@ func TestSaturatedListenerPassesOnlyRequestsThatNeedAHandler(t *testing.T) {
 	require.ErrorIs(t, err, net.ErrClosed)
 }
 
+func TestSaturatedListenerAcceptsStartedSessionsBeforeASurge(t *testing.T) {
+	listener := newSaturatedListener(t)
+	for range 20 {
+		sendRawRequest(t, listener, "GET /0.m4s?session=new HTTP/1.1\r\n\r\n")
+	}
+	var expected, actual []string
+	for _, request := range []string{"GET /0.m4s?token=a&session=0 HTTP/1.1\r\n\r\n", formatStatement("0", "")} {
+		expected = append(expected, sendRawRequest(t, listener, request).LocalAddr().String())
+	}
+	acceptConnection := func() {
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		actual = append(actual, accepted.RemoteAddr().String())
+		require.NoError(t, accepted.Close())
+	}
+	acceptConnection() // This starts the filters.
+	require.Eventually(t, func() bool { return len(listener.passed)+len(listener.prioritized) == 21 }, time.Minute, time.Millisecond)
+	acceptConnection()
+	acceptConnection()
+	require.Subset(t, actual, expected)
+}
+
 func TestSaturatedListenerDefersOnlyAuthorizedStatements(t *testing.T) {
 	listener, keyPath := newSaturatedListener(t), filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, keyfile.Create(keyPath, token.GenerateKey()))
@@ -95,10 +117,10 @@ func TestSaturatedListenerDefersOnlyAuthorizedStatements(t *testing.T) {
 	} {
 		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		require.NoError(t, err)
-		_, err = unix.Write(descriptors[0],
-			[]byte("PUT /v1/sessions/new/demand HTTP/1.1\r\n"+header+"Content-Length: 16\r\n\r\n"+`{"title":"film"}`))
+		request := []byte("PUT /v1/sessions/new/demand HTTP/1.1\r\n" + header + "Content-Length: 16\r\n\r\n" + `{"title":"film"}`)
+		_, err = unix.Write(descriptors[0], request)
 		require.NoError(t, err)
-		require.Equal(t, isDeferred, listener.deferStatement(descriptors[1], make([]byte, maxPeekedBytes)), header)
+		require.Equal(t, isDeferred, listener.deferStatement(descriptors[1], request), header)
 		require.NoError(t, errors.Join(unix.Close(descriptors[0]), unix.Close(descriptors[1])))
 	}
 }

@@ -54,7 +54,7 @@ func (s *server) requireStartedSession(c *call) error {
 	for c.session.Name != "" {
 		retryDelay, isStarted := s.Sessions.StartSession(c.session)
 		if isStarted {
-			break
+			return s.Sessions.WaitForTurn(c.session, c.getContext)
 		}
 		if !c.isStockPlayer {
 			return newWaitingError(retryDelay)

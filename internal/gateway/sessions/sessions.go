@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/maphash"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -38,6 +39,7 @@ type Table struct {
 	// newcomerHoldLimit is the heldCount from which only sessions that have played can add to it.
 	newcomerHoldLimit int64
 	starts            startLimiter
+	turns             turnQueue
 
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
@@ -56,6 +58,7 @@ type stripe struct {
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed()}
 	table.starts.credit, table.starts.grantCounts = math.Inf(1), map[uint64]int{}
+	table.turns.permits = make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0))
 	var fileLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
 	table.newcomerHoldLimit = int64(min(fileLimit.Cur/2, maxNewcomerHolds))

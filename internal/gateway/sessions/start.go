@@ -67,6 +67,7 @@ type startGrant struct {
 	limiter    *startLimiter
 	element    *list.Element
 	nameHash   uint64
+	grantedAt  time.Duration
 	isReleased atomic.Bool
 }
 
@@ -103,18 +104,18 @@ func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostp
 	} else if canPostpone && l.pacingTime > 0 && now > l.lastRetryAt {
 		return nil, 0
 	}
-	return l.addGrantLocked(nameHash), 0
+	return l.addGrantLocked(now, nameHash), 0
 }
 
-// restoreGrant returns a grant whatever the capacity.
+// restoreGrant returns a grant whatever the capacity. Its session has played before, so it is not recent.
 func (l *startLimiter) restoreGrant(nameHash uint64) *startGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.addGrantLocked(nameHash)
+	return l.addGrantLocked(0, nameHash)
 }
 
-func (l *startLimiter) addGrantLocked(nameHash uint64) *startGrant {
-	grant := &startGrant{limiter: l, nameHash: nameHash}
+func (l *startLimiter) addGrantLocked(grantedAt time.Duration, nameHash uint64) *startGrant {
+	grant := &startGrant{limiter: l, nameHash: nameHash, grantedAt: grantedAt}
 	l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
 	l.grantCounts[nameHash]++
 	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
@@ -157,13 +158,15 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	now := time.Since(t.createdAt)
+	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
+	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
 	t.starts.suspendExcessLocked(now, cpuDelay)
-	if t.starts.pacingTime += ramp.UpdateInterval; cpuDelay <= pacingDelay {
+	if t.starts.pacingTime += ramp.UpdateInterval; max(cpuDelay, turnDelay) <= pacingDelay {
 		t.starts.pacingTime = 0
 	}
 	t.starts.refillCount = max(refillDecay*t.starts.refillCount, refillShare*float64(t.starts.grants.Len()))
-	t.starts.ramp.AddSample(max(cpuDelay, readDelay))
+	t.starts.ramp.AddSample(max(cpuDelay, turnDelay, readDelay))
 	rate := t.starts.ramp.ComputeRate(t.starts.grants.Len())
 	if t.starts.pacingTime >= maxPacingTime || t.starts.lastRetryAt > now+2*minRetryDelay {
 		growthRate := max(maxGrowthRate*(1-t.starts.cpuDelay.Mean/ramp.MaxDelay.Seconds()), minGrowthRate)
@@ -212,6 +215,13 @@ func (t *Table) HasWaitingSessions() bool {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	return t.starts.lastRetryAt > time.Since(t.createdAt)
+}
+
+// HasStartedSession reports whether the gateway serves a session called name in any scope.
+func (t *Table) HasStartedSession(name string) bool {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	return t.starts.grantCounts[maphash.String(t.seed, name)] > 0
 }
 
 // ScheduleRetry returns the retryDelay of StartSession if that would refuse a session called name in any scope, and otherwise 0.
