@@ -83,7 +83,6 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	for _, title := range titles {
 		title.writeSource(t, archive.getPath(strings.Replace(title.Name, "inherited-pps.playhead", "clear.mp4", 1)))
 	}
-	// In any other source, the probe would find the change and offer no original.
 	runProgram(t, playheadPath, "manifest", "--identity", archive.identityFile,
 		"--aes-keys", writeGCMChunks(t, archive, "inherited-pps"), archive.getPath("inherited-pps.playhead"))
 	encoded, err := json.Marshal(titles)

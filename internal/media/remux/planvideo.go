@@ -82,6 +82,9 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 		track.Starts, byteCount = append(track.Starts, convertFromVideoTicks(planned.start)), byteCount+planned.bytes
 	}
 	track.BitsPerSecond = min(int(8*byteCount*videoTimescale/p.findEnd(source)), track.PeakBitsPerSecond)
+	if err := p.inspectInheritedSets(source, segments); err != nil {
+		return track, err
+	}
 	return track, p.inspectPackets(source, segments, byteCount)
 }
 
@@ -128,8 +131,6 @@ func checkPicture(video *media.Video, sps *avc.SPS) error {
 		return newRefusal("the video is interlaced")
 	case video.X264Build != 0:
 		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
-	case len(video.InheritedSets) > 0:
-		return newRefusal("the H.264 parameter sets change before timestamp %s", video.InheritedSets[0].Time.Round(time.Millisecond))
 	case video.HasUnorderedTimestamps:
 		return newRefusal("the container stamps frames in decoding order")
 	case video.IsTransposed != (video.IsFlippedHorizontally != video.IsFlippedVertically):
