@@ -104,9 +104,7 @@ func TestOrientationFollowsEachMessage(t *testing.T) {
 			title := probeWithOriginal(t, source.generateSource(t))
 			require.Empty(t, title.Manifest.Original.Tracks)
 			source.requireOrientations(t, title.encodeTrack(t, segment.Track360p, 1), &title.Manifest.Tracks[0])
-			if source.codec == "hevc" || source.extension != "ts" {
-				require.ErrorContains(t, title.reviewProbeOfRevision2(t), "change of the orientation")
-			}
+			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "change of the orientation")
 			title.openEncoder(t, Config{})
 			source.requireOrientations(t, title.encodeTrack(t, segment.Track360p, 4), &title.Manifest.Tracks[0])
 		})

@@ -95,8 +95,7 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 func (r *review) checkOrientationChanges(ctx context.Context) (err error) {
 	description := r.current.data.Description
 	video := description.Video
-	// The jobs of the stored probe failed at a message in H.264 in an MPEG stream.
-	if video == nil || !video.FollowsOrientationMessages() || video.Codec == "h264" && description.IsMPEG() {
+	if video == nil || !video.FollowsOrientationMessages() {
 		return nil
 	}
 	var tracker *container.OrientationTracker
