@@ -7,6 +7,8 @@
   If that marks all gateways as failed, requests go to a second upstream that marks none. `load` leaves a gateway after 0.6 s, unless it has
   no other or the previous answer was slow too. The player restates its demand every 0.5 s in a stall, and repeats a request without a response
   once its segment is ready.
+- **Failed attempt:** the player first repeated it by restarting hls.js, which then chooses a rendition with whatever buffer is left. In one
+  run of `TestBrowserPlaysTheDemo` it went to 360p; that cause comes from reading hls.js. It now replaces the request within the loader.
 - **Open:** a request that nginx has already passed to the gateway waits for up to 91 s, unless its client repeats it. That covers the
   requests that are held when the gateway stops, and at times the first one after `fail_timeout`. nginx does not restart its read timer
   within response headers, so a held request can have no heartbeat. Holding in a loop of authorizations was designed and not built: it

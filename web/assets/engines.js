@@ -114,7 +114,7 @@ function createHlsEngine(HlsPlayer, video, options) {
 }
 
 /**
- * Restarts loading if a request for a ready segment gets no response, as when a proxy has passed it to a gateway that
+ * Repeats a request for a ready segment if it gets no response, as when a proxy has passed it to a gateway that
  * is now silent. It does so once for each segment, because a slow read must be able to end.
  * @param {Hls} hls
  * @param {number} readyUntil
@@ -127,10 +127,10 @@ function repeatUnansweredRequests(hls, readyUntil, repeatedFragments) {
   if (fragments.length === 0) return;
   setTimeout(() => {
     const unanswered = hls.media && hls.loadingEnabled ? listUnanswered().filter((fragment) => fragments.includes(fragment)) : [];
-    if (unanswered.length === 0) return;
-    for (const fragment of unanswered) repeatedFragments.add(fragment);
-    hls.stopLoad();
-    hls.startLoad(hls.media?.currentTime, true);
+    for (const fragment of unanswered) {
+      repeatedFragments.add(fragment);
+      /** @type {{repeatRequest?(): void} | null} */ (fragment.loader)?.repeatRequest?.();
+    }
   }, READY_RESPONSE_TIMEOUT_MS);
 }
 

@@ -18,6 +18,13 @@ export function createHlsConfig(hlsClass) {
       const { loading } = this.stats;
       Object.defineProperty(loading, "start", { get: () => loading.first || performance.now(), set() {} });
     }
+
+    /** Replaces the request, as a retry does. hls.js sees one load, so it does not choose a rendition again. */
+    repeatRequest() {
+      const loader = /** @type {{abortInternal(): void, loadInternal(): void}} */ (/** @type {unknown} */ (this));
+      loader.abortInternal();
+      loader.loadInternal();
+    }
   }
   /** Caps the level at the original, whatever the size of the element: it needs no encode, and no rendition is better. */
   class OriginalCapController extends /** @type {typeof CapLevelController} */ (hlsClass.DefaultConfig.capLevelController) {
