@@ -10,6 +10,15 @@
 - **Test:** `TestSegmentsBeforeAMissingChunkPlayWithoutAnIndex`, which compares with the intact source, and
   `TestAudioThatIsStoredAfterAMissingChunkIsNotPlayedAsSilence` in internal/encoder/ffmpeg.
 
-**Open:** in those formats and AVI, the segments after the chunk do not play either. Skipping the unreadable samples was rejected after reading the
-code, and not built. A jump of the timestamps, a parameter set or a joined recording inside the chunk would move or corrupt all later segments, and
-a gap in the index of fragmented MP4 would play as a held frame.
+## The segments after the chunk
+
+- **Fix:** each readable range after a gap is probed as a further passage, which its own timestamps position (probe_resume.go). MPEG streams
+  restart at a packet, and FLV gets the prefix's configuration tags. In fragmented MP4 and Matroska, a `free` box or Void element replaces the bytes
+  between the header and the range, because offsets there are absolute. Segments play from the second keyframe and the latest start of a stream on.
+- **Refused:** a range with other streams, with timestamps that fall, or after video that inherits decoder state. In an MPEG stream, also one whose
+  timestamps advance by over four times the mean duration of the missing bytes plus 10 s. A smaller jump inside the chunk plays as a gap until the chunk returns.
+- **Cost:** up to 16 more probes for such a title. Not measured.
+- **Test:** `TestSegmentsAfterMissingChunksMatchTheIntactSource`. With two gaps, the video has the bytes of the intact source's segments.
+
+**Open:** joined recordings do not resume, since a passage's start is the sum of the earlier durations. Neither do Ogg and embedded subtitles. These were
+not attempted. MP3 and ADTS have no timestamps, so the time of a later frame does depend on the chunk. `missing_chunk_stops_later_segments` shows the first case.

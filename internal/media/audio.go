@@ -38,8 +38,19 @@ func (a *Audio) MoveStart(start time.Duration) {
 // It is for frames whose timestamps ffprobe has guessed.
 func (a *Audio) AlignFrameGrid() {
 	start := math.Round(a.Start.Seconds() * float64(a.SampleRate))
-	distance := math.Abs(math.Remainder(start-float64(a.FramePhase), float64(max(a.FrameStep, 1))))
-	if distance > TimestampPrecision.Seconds()*float64(a.SampleRate) {
+	if !a.isNearFrameGrid(start) {
 		a.FramePhase = int64(start)
 	}
+}
+
+// ContinueFrameGrid adopts the frame grid of previous, if only the rounding of timestamps separates the two.
+func (a *Audio) ContinueFrameGrid(previous *Audio) {
+	if a.FrameStep == previous.FrameStep && a.isNearFrameGrid(float64(previous.FramePhase)) {
+		a.FramePhase = previous.FramePhase
+	}
+}
+
+func (a *Audio) isNearFrameGrid(sample float64) bool {
+	distance := math.Abs(math.Remainder(sample-float64(a.FramePhase), float64(max(a.FrameStep, 1))))
+	return distance <= TimestampPrecision.Seconds()*float64(a.SampleRate)
 }

@@ -59,6 +59,8 @@ type Video struct {
 	AwaitsAudit bool `json:",omitempty"`
 	// HasInBandSets means that the probe has found a parameter set in a packet, so a seek can skip others.
 	HasInBandSets bool `json:",omitempty"`
+	// HasOpenGOPs explains HasInBandSets: muxers repeat the parameter sets of H.264 only before IDR pictures.
+	HasOpenGOPs bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// FrameRate is the constant output rate.
@@ -122,6 +124,11 @@ func (v *Video) GetCountedFrameDuration() time.Duration {
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
 func (v *Video) ComputeAspectRatio() float64 {
 	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
+}
+
+// MayHideSetChange reports whether the known parameter sets suggest that unreadable packets change them.
+func (v *Video) MayHideSetChange() bool {
+	return v.HasInBandSets && !v.HasOpenGOPs || len(v.InheritedSets) > 0
 }
 
 // CanChangeSize reports whether the codec allows frames of another size or aspect ratio than the first.

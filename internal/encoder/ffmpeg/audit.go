@@ -152,6 +152,9 @@ func auditHeads(scan *headScan, reportProgress func(time.Duration) error) error 
 	} else if err := checkHeads(); err != nil || scan.countReadHeads() == len(scan.heads) {
 		return err
 	}
-	return cmp.Or(reportProgress(auditedUntil),
-		fmt.Errorf("the parameter sets after %s are unknown: %w", auditedUntil.Round(time.Second), scan.file.getFirstError()))
+	err = fmt.Errorf("the parameter sets after %s are unknown: %w", auditedUntil.Round(time.Second), scan.file.getFirstError())
+	if video := scan.search.video; video.HasOpenGOPs && !video.MayHideSetChange() {
+		auditedUntil = video.End - scan.search.data.Description.Origin
+	}
+	return cmp.Or(reportProgress(auditedUntil), err)
 }

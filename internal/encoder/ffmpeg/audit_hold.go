@@ -64,7 +64,7 @@ func (r *titleReader) holdUnindexedSeek(start time.Duration) error {
 // holdIndexedSeek precedes the use of a keyframe, which has the media time instant and lies at offset of the source.
 func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offset int64, instant time.Duration) error {
 	video, unread := r.data.Description.Video, r.data.UnreadRanges
-	followsUnreadRange := len(unread) > 0 && unread[0].Start < offset
+	followsUnreadRange := len(unread) > 0 && unread[0].Start < offset && video.MayHideSetChange()
 	if !video.HasInBandSets || !video.AwaitsAudit && !followsUnreadRange {
 		return nil
 	}

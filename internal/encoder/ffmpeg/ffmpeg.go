@@ -152,7 +152,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if err != nil {
 		return err
 	}
-	job, suffixErr := reader.data.Suffix.limitJob(job)
+	job, suffixErr := reader.data.limitJob(job)
 	if suffixErr != nil && job.Segments.IsEmpty() {
 		return suffixErr
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
@@ -186,11 +187,28 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	}
 	video.HasInBandSets = video.HasInBandSets || len(video.InheritedSets) > 0 ||
 		slices.ContainsFunc(packets, func(packet inheritance.Packet) bool { return packet.HasOtherSets(nil) })
+	if err == nil && video.HasInBandSets && video.Codec == "h264" {
+		video.HasOpenGOPs, err = search.withReader(container.NewReader(p.source)).hasOpenGOPs(p.pages)
+	}
 	if video.InheritedSets.CountBytes() > maxInheritedSetBytes {
 		return problem.Errorf(problem.UnsupportedMedia,
 			"the keyframes inherit more than %d bytes of parameter sets from earlier packets", maxInheritedSetBytes)
 	}
 	return err
+}
+
+// hasOpenGOPs reports whether the second indexed keyframe or, if that is damaged, the last is no IDR picture.
+func (s *parameterSearch) hasOpenGOPs(pages container.Pages) (bool, error) {
+	extents := slices.DeleteFunc(s.listHeadExtents(pages, math.MaxInt64),
+		func(extent container.Extent) bool { return !extent.StartsWithKeyframe })
+	if len(extents) < 2 {
+		return false, nil
+	}
+	found, err := s.readKeyframe(extents[1].Start+media.TimestampPrecision, 1)
+	if isDamage(err) {
+		found, err = s.readKeyframe(extents[len(extents)-1].Start+media.TimestampPrecision, 1)
+	}
+	return err == nil && container.HasNonIDRSlice(found.packets[0], s.video.NALLengthSize), ignoreDamage(err)
 }
 
 // checkSeeks fails with encoder.ErrNeedsFullProbe if a job would not find the parameter sets that one of packets inherits.

@@ -30,6 +30,8 @@ func (p *titleProbe) probeUnindexedSets(ctx context.Context) (err error) {
 		video.HasUnindexedInheritedSets, err = scanUnindexedSets(ctx, scanner, func(time.Duration) error { return nil })
 		if _, hasExited := errors.AsType[*process.ExitError](err); hasExited {
 			return nil // The encodes report any damage.
+		} else if isDamage(err) && !p.data.Description.IsMPEG() {
+			return p.sampleUnindexedSets(ctx) // An unreadable chunk has ended the scan.
 		}
 		return err
 	case p.data.Description.Format == media.FormatMPEGTS:

@@ -21,6 +21,8 @@ const passageMargin = 500 * time.Millisecond
 // passage is one of several recordings that were joined in a source. Its JSON form is stored.
 type passage struct {
 	Ranges container.Passage
+	// Padding applies to the source before Ranges are selected.
+	Padding container.Padding `json:",omitzero"`
 	// Start and End are media times of the title, to whose time 0 the Origin in Data also refers.
 	Start, End time.Duration
 	// AudioLead is how long before Start its audio can play, beside the last GOP of the passage before it.
@@ -29,6 +31,8 @@ type passage struct {
 	FirstPage uint32
 	Data      titleData
 }
+
+func (p passage) getEndOffset() int64 { return p.Ranges[len(p.Ranges)-1].End }
 
 // passageFile implements source.File for a passage.
 type passageFile struct {
@@ -62,7 +66,7 @@ func (f *passageFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { 
 // buildJob returns job with the file and the index pages of the passage.
 func (p passage) buildJob(job encoder.Job) encoder.Job {
 	loadPage := job.LoadIndexPage
-	job.File = &passageFile{File: job.File, ranges: p.Ranges}
+	job.File = &passageFile{File: paddedFile{job.File, p.Padding}, ranges: p.Ranges}
 	job.LoadIndexPage = func(ctx context.Context, page uint32) ([]byte, error) { return loadPage(ctx, p.FirstPage+page) }
 	return job
 }

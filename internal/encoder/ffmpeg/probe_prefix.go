@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
@@ -16,8 +18,8 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-// Without an index, the timestamps and codec settings after an unreadable chunk depend on that chunk. If the probe
-// needs one, only the prefix before it is probed and played. UnreadRanges gives the title a new version once it is readable.
+// If the probe needs an unreadable chunk, the prefix before that gap is probed as a passage, and so are
+// the ranges after it: see resumeAfterGaps. UnreadRanges gives the title a new version once the chunk is readable.
 
 const (
 	// maxPrefixProbeCount bounds the attempts, each of which can find an earlier unreadable chunk.
@@ -26,19 +28,33 @@ const (
 	prefixEndMargin = 5 * time.Second
 )
 
-// unreadableSuffix describes the part of a title that is not played.
+// unreadableSuffix describes the part of a title from its first unreadable chunk on.
 type unreadableSuffix struct {
 	// FirstIndex is the first encoded segment that could need it.
 	FirstIndex uint32
 	Cause      string
+	// PlayableRanges holds the later segments that need no unreadable chunk.
+	PlayableRanges []segment.Range `json:",omitempty"`
 }
 
-// limitJob returns job without the segments of s, and the error for those. s can be nil.
-func (s *unreadableSuffix) limitJob(job encoder.Job) (_ encoder.Job, suffixErr error) {
-	if s == nil || job.Segments.End <= s.FirstIndex {
+// limitJob returns job up to the first segment that d.Suffix excludes, and the error for that segment.
+func (d *titleData) limitJob(job encoder.Job) (_ encoder.Job, suffixErr error) {
+	s := d.Suffix
+	if s == nil {
 		return job, nil
 	}
-	job.Segments.End = max(job.Segments.Start, s.FirstIndex)
+	end := s.FirstIndex
+	// An embedded subtitle can start in a gap and last beyond it.
+	isEmbeddedSubtitle := job.Track.Kind() == segment.KindSubtitles && job.Track.Ordinal() < len(d.Description.Subtitles)
+	for _, playable := range s.PlayableRanges {
+		if playable.Start <= job.Segments.Start && !isEmbeddedSubtitle {
+			end = playable.End
+		}
+	}
+	if job.Segments.End <= end {
+		return job, nil
+	}
+	job.Segments.End = max(job.Segments.Start, end)
 	return job, problem.Errorf(problem.SourceDamaged, "segment %d of %s is not playable: %s", job.Segments.End, job.Track, s.Cause)
 }
 
@@ -60,25 +76,26 @@ func (e *Encoder) probeReadablePrefix(
 		if problem.GetCode(cause) != problem.SourceDamaged || len(unread) == 0 {
 			break
 		}
-		length, err := findReadableLength(ctx, file, unread[0].Start)
+		gapReads := &unreadRecorder{File: file}
+		gap, err := findGap(ctx, gapReads, 0, unread[0])
 		if err != nil {
 			return encoder.Probe{}, err
-		} else if length == 0 {
+		} else if gap.Start == 0 {
 			break
 		}
-		_, readErr := file.ReadAt(source.LimitReadAhead(ctx, 0), make([]byte, unread[0].Length()), unread[0].Start)
+		_, readErr := gapReads.ReadAt(source.LimitReadAhead(ctx, 0), make([]byte, unread[0].Length()), unread[0].Start)
 		if problem.GetCode(readErr) != problem.SourceDamaged {
 			return encoder.Probe{}, problem.Errorf(problem.SourceUnavailable, "the chunks changed during the probe: %v", cause)
 		}
 		failed = &unreadRecorder{File: file}
-		prefix := prefixFile{&passageFile{File: failed, ranges: container.Passage{{End: length}}}}
+		prefix := prefixFile{&passageFile{File: failed, ranges: container.Passage{{End: gap.Start}}}}
 		p := &titleProbe{
 			runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, prefix), file: prefix,
 			data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames, readsEveryPacket: e.readsEveryPacket,
 		}
-		manifest, err := p.describePrefix(ctx, file.Size(), readErr)
+		manifest, err := p.describePrefix(ctx, failed, gap, readErr)
 		if err == nil {
-			p.data.UnreadRanges = append(failed.selectRanges(), unread[0])
+			p.data.UnreadRanges = append(failed.selectRanges(), gapReads.selectRanges()...)
 			manifest.EncoderData, err = json.Marshal(p.data)
 			return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: p.data.needsBackgroundAudit()}, err
 		} else if !isDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
@@ -88,58 +105,81 @@ func (e *Encoder) probeReadablePrefix(
 	return encoder.Probe{}, cause
 }
 
-// findReadableLength returns the offset at which the unreadable bytes around offset start, or offset if it is readable.
-func findReadableLength(ctx context.Context, file source.File, offset int64) (int64, error) {
+// findGap returns a range of unreadable bytes from minOffset on: that which made the read of failed fail, or an earlier one.
+// The range includes the readable bytes at the ends of failed, and can include short readable ranges between two gaps.
+func findGap(ctx context.Context, file source.File, minOffset int64, failed source.Range) (gap source.Range, err error) {
 	ctx = source.LimitReadAhead(ctx, 0)
-	low, high := int64(-1), offset
-	for middle := offset; low+1 < high; middle = (low + high) / 2 {
-		switch _, err := file.ReadAt(ctx, make([]byte, 1), middle); {
-		case err == nil:
-			low = middle
-		case problem.GetCode(err) == problem.SourceDamaged:
-			high = middle
-		default:
-			return 0, err
+	isReadable := func(offset int64) bool {
+		if err != nil || offset >= file.Size() {
+			return true
 		}
+		_, readErr := file.ReadAt(ctx, make([]byte, 1), offset)
+		if problem.GetCode(readErr) != problem.SourceDamaged {
+			err = readErr
+		}
+		return readErr == nil
 	}
-	return high, nil
+	findChange := func(low, high int64, isHighReadable bool) int64 {
+		return low + int64(sort.Search(int(high-low), func(index int) bool { return isReadable(low+int64(index)) == isHighReadable }))
+	}
+	low := failed.End - 1
+	if gap.Start = max(failed.Start, minOffset); !isReadable(gap.Start) {
+		gap.Start = findChange(minOffset, gap.Start, false)
+		low = gap.Start
+	}
+	const minStepBytes = 64 << 10
+	high := low
+	for !isReadable(high) {
+		low, high = high, min(high+max(minStepBytes, (high-gap.Start)/2), file.Size())
+	}
+	gap.End = findChange(low, high, true)
+	return gap, err
 }
 
-// describePrefix probes p.file as the start of a source of sourceBytes, whose next bytes fail with readErr.
-func (p *titleProbe) describePrefix(ctx context.Context, sourceBytes int64, readErr error) (*segment.Manifest, error) {
+// describePrefix probes p.file, which is the part of file before gap. The bytes of gap fail with readErr.
+func (p *titleProbe) describePrefix(
+	ctx context.Context, file source.File, gap source.Range, readErr error,
+) (_ *segment.Manifest, err error) {
 	if err := classifyDescriptionError(p.describeSource(ctx)); err != nil {
 		return nil, err
 	}
 	declaredDuration := p.data.Description.DeclaredDuration
+	var probed *passageProbe
 	if err := p.joinPassages(ctx); err != nil {
 		return nil, err
-	} else if p.data.Passages == nil { // A passage limits the reads of each job.
-		probed, err := p.probePassage(ctx, container.Passage{{End: p.file.Size()}})
-		if err != nil {
+	}
+	warnings := p.data.Description.Warnings
+	if p.data.Passages == nil { // A passage limits the reads of each job.
+		if probed, err = p.probePassage(ctx, container.Passage{{End: gap.Start}}); err != nil {
 			return nil, err
 		}
 		probed.data.Program, p.data = p.data.Program, titleData{Format: titleDataFormat}
 		p.addPassage(probed)
-		p.data.Description = describePassages(p.data.Passages)
-		p.data.Description.Warnings = probed.data.Description.Warnings
+		warnings = probed.data.Description.Warnings
 	}
-	last := p.data.Passages[len(p.data.Passages)-1]
-	completeEnd, err := p.measureCompleteEnd(ctx, last)
-	firstIndex := segment.ToIndex(completeEnd)
-	if firstIndex == 0 {
+	completeEnd, err := p.measureCompleteEnd(ctx, p.data.Passages[len(p.data.Passages)-1])
+	suffix := &unreadableSuffix{FirstIndex: segment.ToIndex(completeEnd), Cause: readErr.Error()}
+	if p.data.Suffix = suffix; err == nil && probed != nil {
+		err = p.resumeAfterGaps(ctx, file, probed, gap)
+	}
+	if err != nil || suffix.FirstIndex == 0 && suffix.PlayableRanges == nil {
 		return nil, cmp.Or(err, readErr)
 	}
-	p.data.Suffix = &unreadableSuffix{FirstIndex: firstIndex, Cause: readErr.Error()}
-	duration := min(time.Duration(float64(last.End)*float64(sourceBytes)/float64(p.file.Size())), maxTitleDuration)
-	if declaredDuration > last.End+prefixEndMargin && declaredDuration < maxTitleDuration {
-		duration = declaredDuration
+	last, warning := p.data.Passages[len(p.data.Passages)-1], "not all segments after %s are playable: %v"
+	duration := last.End
+	if last.getEndOffset() < file.Size() {
+		warning = "not all segments after %s are playable, and the duration is an estimate: %v"
+		duration = min(time.Duration(float64(last.End)*float64(file.Size())/float64(last.getEndOffset())), maxTitleDuration)
+		if declaredDuration > last.End+prefixEndMargin && declaredDuration < maxTitleDuration {
+			duration = declaredDuration
+		}
 	}
-	description := p.data.Description
+	description := describePassages(p.data.Passages)
 	for _, stream := range description.ListMediaStreams() {
 		stream.End = description.Origin + duration
 	}
-	description.Warnings = append(description.Warnings, fmt.Sprintf(
-		"only the first %s are playable, and the duration is an estimate: %v", segment.GetStart(firstIndex), readErr))
+	description.Warnings = append(slices.Clone(warnings), fmt.Sprintf(warning, segment.GetStart(suffix.FirstIndex), readErr))
+	p.data.Description = description
 	return p.buildManifest(ctx, p.file)
 }
 

@@ -93,3 +93,57 @@ func TestAudioThatIsStoredAfterAMissingChunkIsNotPlayedAsSilence(t *testing.T) {
 	err = title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
 }
+
+func TestSegmentsAfterMissingChunksMatchTheIntactSource(t *testing.T) {
+	t.Parallel()
+	const seconds, x264Options = 80, "-c:v libx264 -preset superfast -sc_threshold 0 -b_strategy 0 -qp 4 "
+	const openGOPOptions = x264Options + "-x264opts open-gop=1 "
+	for name, format := range map[string]signal{
+		"MPEG-TS":        {extension: "ts", options: openGOPOptions + "-c:a ac3 -output_ts_offset 1000"},
+		"MPEG-PS":        {extension: "vob", options: "-c:v mpeg2video -bf 2 -q:v 1 -c:a ac3"},
+		"FLV":            {extension: "flv", options: x264Options + "-c:a mp3"},
+		"live Matroska":  {extension: "mkv", options: x264Options + "-c:a ac3 -live 1"},
+		"fragmented MP4": {extension: "mp4", options: x264Options + "-c:a ac3 -movflags frag_keyframe+delay_moov"},
+		"MPEG-4 in AVI":  {extension: "avi", options: "-c:v mpeg4 -q:v 1 -c:a pcm_s16le"},
+		"H.264 in AVI":   {extension: "avi", options: x264Options + "-c:a pcm_s16le"},
+		"WMV":            {extension: "wmv", options: "-c:v wmv2 -q:v 1 -c:a pcm_s16le"},
+		// The filter adds the parameter sets to the only IDR picture, as the concat demuxer does.
+		"open GOPs in MP4": {extension: "mp4", options: openGOPOptions + "-c:a ac3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := generateFile(t, format.extension, "-f lavfi -i color=gray:s=128x96:r=10,noise=alls=40:allf=t "+
+				"-f lavfi -i aevalsrc=sin(2*PI*(200+t)*t)/2:s=44100 -t %d -g 10 %s", seconds, format.options)
+			if name == "open GOPs in MP4" {
+				data = generateFile(t, "mp4", "-i %s -c copy -bsf:v h264_mp4toannexb", writeTemporaryFile(t, "open.mp4", data))
+			}
+			intact, title, size := probeTitle(t, data), newTestTitle(t, data), int64(len(data))
+			gaps := []source.Range{{Start: size * 45 / 100, End: size / 2}, {Start: size * 80 / 100, End: size * 85 / 100}}
+			file := gappedFile{title.file, gaps}
+			var err error
+			title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, file)
+			require.NoError(t, err)
+			require.InDelta(t, intact.Manifest.Duration, title.Manifest.Duration, float64(maxDurationChange))
+			for _, track := range []segment.Track{segment.Track360p, firstAudioTrack} {
+				for index, isPlayable := range map[uint32]bool{19: false, 23: true, 33: false, 38: true} {
+					actual, job := title.Manifest.FindTrack(track).InitSegment, title.newJob(track, index, index+1)
+					job.File = file
+					err := title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
+						actual = slices.Concat(actual, data)
+						return nil
+					})
+					if !isPlayable {
+						require.Equal(t, problem.SourceDamaged, problem.GetCode(err), "segment %d of %s: %v", index, track, err)
+						continue
+					}
+					require.NoError(t, err)
+					if expected := intact.encodeWithInit(t, track, index); track == segment.Track360p {
+						require.True(t, bytes.Equal(expected, actual), "video segment %d differs from that of the intact source", index)
+					} else {
+						require.InDeltaSlice(t, decodeSamples(t, expected), decodeSamples(t, actual), 0.02, "audio segment %d", index)
+					}
+				}
+			}
+		})
+	}
+}

@@ -101,10 +101,7 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	case description.Format == media.FormatFLV:
 		return nil, nil // Another codec configuration starts a passage.
 	case !index.HasStream(video.Index):
-		if s.isExhaustive && probe.CanSkipToKeyframes(video) {
-			times = nil
-		}
-		return probe.Scanner{Runner: s.runner, Source: s.source, Description: description}.SampleKeyframes(ctx, times...)
+		return s.sampleUnindexedKeyframes(ctx, times)
 	}
 	configuration, _ := index.ReadCodecConfiguration(s.loadPage, video.Index) // Most codecs have none.
 	_, first, err := s.readKeyframe(container.NewReader(s.source), video.Start)
@@ -120,6 +117,22 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	return collectKeyframes(times, func(instant time.Duration) ([]probe.Keyframe, error) {
 		return s.decodeKeyframe(ctx, instant, configuration, first)
 	})
+}
+
+func (s keyframeSampler) sampleUnindexedKeyframes(ctx context.Context, times []time.Duration) ([]probe.Keyframe, error) {
+	scanner, positions := probe.Scanner{Runner: s.runner, Source: s.source, Description: s.data.Description}, times
+	if s.isExhaustive && probe.CanSkipToKeyframes(s.data.Description.Video) {
+		positions = nil
+	}
+	keyframes, err := scanner.SampleKeyframes(ctx, positions...)
+	if !isDamage(err) {
+		return keyframes, err
+	}
+	// An unreadable chunk ends a process, so each sample gets its own.
+	sampled, err := collectKeyframes(times, func(instant time.Duration) ([]probe.Keyframe, error) {
+		return scanner.SampleKeyframes(ctx, instant)
+	})
+	return append(keyframes, sampled...), err
 }
 
 func (s keyframeSampler) sampleMPEGKeyframes(ctx context.Context) (_ []probe.Keyframe, err error) {

@@ -46,7 +46,7 @@ type titleData struct {
 	SidecarPages []uint32 `json:",omitempty"`
 	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
 	UnreadRanges []source.Range `json:",omitempty"`
-	// Suffix is set if Passages covers only the bytes before such a range.
+	// Suffix is set if Passages omits such a range.
 	Suffix *unreadableSuffix `json:",omitempty"`
 }
 

@@ -33,6 +33,18 @@ func (p Passage) FindSourceOffset(offset int64) int64 {
 	return p[0].Start + offset
 }
 
+// Padding replaces a range of a source with Header and zeros, an element that demuxers skip. Its JSON form is stored.
+type Padding struct {
+	source.Range
+	Header []byte
+}
+
+// Resumption turns the packets after an unreadable range into a file. Containers with absolute offsets need Padding.
+type Resumption struct {
+	Ranges  Passage
+	Padding Padding
+}
+
 // SplitAt returns the passages of a source of size bytes in which another starts at each of offsets, or nil without offsets.
 func SplitAt(offsets []int64, size int64) (passages []Passage) {
 	if len(offsets) == 0 {

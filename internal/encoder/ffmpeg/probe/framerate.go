@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -184,14 +185,27 @@ func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 		readIntervals = s.formatIntervals(rateScanPacketCount)
 	}
 	var times, intervals []time.Duration
-	err := s.scanVideo(ctx, func(packet scanRecord) {
-		if instant, isKnown := packet.getTime("pts_time", "dts_time"); isKnown {
-			if hasWrapped := len(times) > 0 && instant < times[len(times)-1]-time.Hour; hasWrapped {
-				times, intervals = nil, append(intervals, listIntervals(times)...)
+	addTimes := func(readIntervals string) error {
+		return s.scanVideo(ctx, func(packet scanRecord) {
+			if instant, isKnown := packet.getTime("pts_time", "dts_time"); isKnown {
+				if hasWrapped := len(times) > 0 && instant < times[len(times)-1]-time.Hour; hasWrapped {
+					times, intervals = nil, append(intervals, listIntervals(times)...)
+				}
+				times = append(times, instant)
 			}
-			times = append(times, instant)
+		}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time")
+	}
+	err := addTimes(readIntervals)
+	if problem.GetCode(err) == problem.SourceDamaged {
+		// An unreadable chunk ends a process, so each sample gets its own.
+		for _, position := range video.ListSampleTimes(scanIntervalCount) {
+			err := addTimes(formatPositions([]time.Duration{position}, rateScanPacketCount))
+			if err != nil && problem.GetCode(err) != problem.SourceDamaged {
+				return err
+			}
 		}
-	}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time")
+		err = nil
+	}
 	RaiseFrameRate(video, slices.Values(append(intervals, listIntervals(times)...)))
 	if rate := video.FrameRate; !s.isComplete() && rate.Frames < minMotionFrameRate*rate.Seconds {
 		setFrameRate(video, ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})

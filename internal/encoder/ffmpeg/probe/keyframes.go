@@ -10,10 +10,14 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 // mpegScanPacketCount reaches a keyframe after a seek in an MPEG stream, which ignores keyframes.
 const mpegScanPacketCount = 60
+
+// maxGOPFrameCount bounds the search for a keyframe.
+const maxGOPFrameCount = 2000
 
 // keyframeSkippingCodecs have decoders that can skip every frame but keyframes.
 var keyframeSkippingCodecs = []string{"h264", "hevc", "mpeg1video", "mpeg2video", "mpeg4", "h263", "vp8"}
@@ -113,7 +117,6 @@ type LateKeyframe struct {
 
 // FindLateKeyframe returns nil if the video starts with a keyframe, or has none near its start.
 func (s Scanner) FindLateKeyframe(ctx context.Context) (keyframe *LateKeyframe, err error) {
-	const maxGOPFrameCount = 2000
 	packetCount, isFound := 0, false
 	err = s.scanVideo(ctx, func(packet scanRecord) {
 		offset, offsetErr := strconv.ParseInt(packet.getField("pos"), 10, 64)
@@ -126,4 +129,18 @@ func (s Scanner) FindLateKeyframe(ctx context.Context) (keyframe *LateKeyframe, 
 		packetCount++
 	}, "-read_intervals", "%+#"+strconv.Itoa(maxGOPFrameCount), "-show_entries", "packet=pts_time,pos,flags")
 	return keyframe, err
+}
+
+// FindSecondKeyframe returns the PTS of the second keyframe, or container.ErrUnsupported if none is near the start.
+func (s Scanner) FindSecondKeyframe(ctx context.Context) (time.Duration, error) {
+	var times []time.Duration
+	err := s.scanVideo(ctx, func(packet scanRecord) {
+		if instant, hasTime := packet.getTime("pts_time"); hasTime && strings.HasPrefix(packet.getField("flags"), "K") {
+			times = append(times, instant)
+		}
+	}, "-read_intervals", "%+#"+strconv.Itoa(maxGOPFrameCount), "-show_entries", "packet=pts_time,flags")
+	if len(times) < 2 {
+		return 0, cmp.Or(err, container.ErrUnsupported)
+	}
+	return times[1], err
 }

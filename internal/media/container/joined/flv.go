@@ -2,6 +2,7 @@ package joined
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -75,6 +76,37 @@ func FindFLVPassages(reader *container.Reader) ([]container.Passage, error) {
 		return nil, nil
 	}
 	return s.passages, nil
+}
+
+// FindFLVResumption returns the headers of prefix with the tags of reader after offset, or container.ErrUnsupported.
+func FindFLVResumption(prefix, reader *container.Reader, offset int64) (container.Resumption, error) {
+	s := &flvSplitter{
+		reader: prefix, header: source.Range{End: flvHeaderBytes}, configurations: map[byte]flvTag{}, previous: map[byte]flvTag{},
+	}
+	_, err := s.addTags(flvHeaderBytes)
+	for ; err == nil && offset < reader.Size(); offset++ {
+		var isTag bool
+		if isTag, err = startsTagSequence(reader, offset); isTag {
+			s.startPassage(flvTag{Range: source.Range{Start: offset, End: reader.Size()}})
+			return container.Resumption{Ranges: s.passages[len(s.passages)-1]}, nil
+		}
+	}
+	return container.Resumption{}, cmp.Or(err, container.ErrUnsupported)
+}
+
+// startsTagSequence reports whether several consecutive tags with the stream ID 0 start at offset.
+func startsTagSequence(reader *container.Reader, offset int64) (bool, error) {
+	const tagCount = 3
+	for range tagCount {
+		if header, err := reader.ReadAtMost(offset, tagHeaderBytes); err != nil || !bytes.HasSuffix(header, []byte{0, 0, 0}) {
+			return false, err
+		}
+		tag, err := readTag(reader, offset)
+		if offset = tag.End; tag.kind == 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // addTags adds the tags from offset on, and returns the offset of the first bytes that are no complete tag.

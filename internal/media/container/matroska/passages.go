@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/source"
 )
 
 const (
@@ -157,4 +158,16 @@ func findLaterCluster(reader *container.Reader, start int64) (cluster container.
 	}
 	cluster.Offset, err = reader.FindSignature(start, reader.Size(), clusterSignature, maxClusterPrefixBytes, parseTime)
 	return cluster, err
+}
+
+// FindResumption returns the header of m with the clusters of reader after offset, or container.ErrUnsupported.
+func (m *Metadata) FindResumption(reader *container.Reader, offset int64) (container.Resumption, error) {
+	const idVoid = 0xEC
+	cluster, err := searchCluster(reader, offset, reader.Size())
+	if err != nil || cluster.Offset >= reader.Size() {
+		return container.Resumption{}, cmp.Or(err, container.ErrUnsupported)
+	}
+	padding := container.Padding{Range: source.Range{Start: m.firstCluster, End: cluster.Offset}}
+	padding.Header = buildElementHeader(idVoid, padding.Length()-int64(len(buildElementHeader(idVoid, 0))))
+	return container.Resumption{Ranges: container.Passage{{End: reader.Size()}}, Padding: padding}, nil
 }

@@ -2,11 +2,13 @@ package mp4
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // maxFragmentOverlap is the largest fall of the decode time between two fragments that is no restart.
@@ -92,4 +94,19 @@ func (b *trackBuilder) setDecodeTime(id fragmentID, ticks int64) {
 
 func (b *trackBuilder) getTimescale() container.Timescale {
 	return container.Timescale(max(b.media.findBox("mdhd").getWordAfterTimes(), 1))
+}
+
+// FindResumption returns the moov box of t with the fragments of reader after offset, or container.ErrUnsupported.
+func (t *Tables) FindResumption(reader *container.Reader, offset int64) (container.Resumption, error) {
+	if !t.isFragmented {
+		return container.Resumption{}, container.ErrUnsupported
+	}
+	signature := []byte("moof\x00\x00\x00\x10mfhd")
+	offset, err := reader.FindSignature(offset+wordBytes, reader.Size(), signature, len(signature), func([]byte) bool { return true })
+	if err != nil || offset == reader.Size() {
+		return container.Resumption{}, cmp.Or(err, container.ErrUnsupported)
+	}
+	padding := container.Padding{Range: source.Range{Start: t.movieOffset + t.movieSize, End: offset - wordBytes}}
+	padding.Header = slices.Concat(buildWords(1), []byte("free"), buildWords(padding.Length()>>32, padding.Length()))
+	return container.Resumption{Ranges: container.Passage{{End: reader.Size()}}, Padding: padding}, nil
 }

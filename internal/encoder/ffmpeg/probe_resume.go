@@ -1,0 +1,160 @@
+package ffmpeg
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/joined"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// If the packets of a container have timestamps, the readable bytes after a gap are a passage that those timestamps position.
+
+const (
+	// maxResumeProbeCount bounds the probes of all ranges after the prefix.
+	maxResumeProbeCount = 16
+	// In an MPEG stream, a gap contains a discontinuity if its timestamps advance by more than
+	// maxGapDurationRatio times the mean duration of its bytes, plus maxGapExcess.
+	maxGapDurationRatio, maxGapExcess = 4, 10 * time.Second
+)
+
+// paddedFile replaces a range of a file with padding.
+type paddedFile struct {
+	source.File
+	padding container.Padding
+}
+
+func (f paddedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	start, end := max(offset, f.padding.Start), min(offset+int64(len(buffer)), f.padding.End)
+	if start >= end {
+		return f.File.ReadAt(ctx, buffer, offset)
+	} else if count, err := f.File.ReadAt(ctx, buffer[:start-offset], offset); int64(count) < start-offset {
+		return count, err
+	}
+	clear(buffer[start-offset : end-offset])
+	copy(buffer[start-offset:end-offset], f.padding.Header[min(start-f.padding.Start, int64(len(f.padding.Header))):])
+	if int(end-offset) == len(buffer) {
+		return len(buffer), nil
+	}
+	count, err := f.File.ReadAt(ctx, buffer[end-offset:], end)
+	return int(end-offset) + count, err
+}
+
+// resumeAfterGaps adds the passages of file after gap, at which prefix ends, and sets p.data.Suffix.PlayableRanges.
+func (p *titleProbe) resumeAfterGaps(ctx context.Context, file source.File, prefix *passageProbe, gap source.Range) error {
+	if video := prefix.data.Description.Video; video != nil && dependsOnEarlierGOPs(video) {
+		return nil
+	}
+	endOfFile := source.Range{Start: file.Size(), End: file.Size()}
+	for count, nextGap := 0, endOfFile; count < maxResumeProbeCount && gap.End < file.Size(); count++ {
+		recorder := &unreadRecorder{File: file}
+		err := p.addResumedPassage(ctx, recorder, prefix, source.Range{Start: gap.End, End: nextGap.Start})
+		if err != nil && !isDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
+			return err
+		}
+		if unread := recorder.selectRanges(); err == nil || len(unread) == 0 || unread[0].End <= gap.End {
+			gap, nextGap = nextGap, endOfFile
+		} else if nextGap, err = findGap(ctx, file, gap.End, unread[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dependsOnEarlierGOPs reports whether the timestamps or the decoder state at a keyframe of video need the packets before it.
+func dependsOnEarlierGOPs(video *media.Video) bool {
+	return video.UntimedFrameCount > 0 || video.HasUnorderedTimestamps || video.HasUnknownKeyframes ||
+		video.HasUnindexedInheritedSets || len(video.InheritedSets) > 0 || video.OrientationSource == media.OrientationFromMessage
+}
+
+// findResumption returns the passage of the packets of content from offset on. p is the probe of a prefix of content.
+func (p *titleProbe) findResumption(content *io.SectionReader, offset int64) (container.Resumption, error) {
+	switch description, reader := p.data.Description, container.NewReader(content); {
+	case p.tables != nil:
+		return p.tables.FindResumption(reader, offset)
+	case p.metadata != nil:
+		return p.metadata.FindResumption(reader, offset)
+	case description.Format == media.FormatFLV:
+		return joined.FindFLVResumption(container.NewReader(p.source), reader, offset)
+	case description.IsMPEG():
+		return mpeg.FindResumption(reader, description, offset)
+	default:
+		return container.Resumption{}, container.ErrUnsupported
+	}
+}
+
+// addResumedPassage fails with container.ErrUnsupported unless the packets in readable continue the streams of prefix.
+func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, prefix *passageProbe, readable source.Range) error {
+	resumption, err := prefix.findResumption(io.NewSectionReader(source.NewReader(ctx, file), 0, readable.End), readable.Start)
+	if err != nil {
+		return err
+	}
+	extended := *p
+	extended.file, extended.data.Passages = paddedFile{file, resumption.Padding}, slices.Clone(p.data.Passages)
+	probed, err := extended.probePassage(ctx, resumption.Ranges)
+	if err != nil {
+		return err
+	}
+	passages, programs, err := probed.findPassages(ctx)
+	if err != nil {
+		return err
+	} else if programs != nil {
+		probed.data.Program = &programs[0]
+	}
+	description, previous := probed.data.Description, &extended.data.Passages[len(p.data.Passages)-1]
+	origin := previous.Data.Description.Origin + probed.data.ComputeShiftFrom(previous.Data.Layout)
+	if passages != nil || !previous.isContinuedBy(description, origin, readable.Start) {
+		return container.ErrUnsupported
+	}
+	start, err := probed.findCompleteStart(ctx)
+	if err != nil {
+		return err
+	} else if description.Video != nil {
+		description.Video.X264Build = previous.Data.Description.Video.X264Build
+	}
+	for index, audio := range description.Audio {
+		audio.ContinueFrameGrid(previous.Data.Description.Audio[index])
+	}
+	previous.End = description.Origin - origin
+	extended.addPassage(probed)
+	added := &extended.data.Passages[len(p.data.Passages)]
+	added.Padding = resumption.Padding
+	playable := segment.Range{Start: segment.ToIndex(start-origin+passageMargin) + 1, End: math.MaxUint32}
+	if readable.End < file.Size() {
+		end, err := extended.measureCompleteEnd(ctx, *added)
+		if playable.End = segment.ToIndex(end); err != nil || playable.IsEmpty() {
+			return err
+		}
+	}
+	p.data, p.pages = extended.data, extended.pages
+	p.data.Suffix.PlayableRanges = append(p.data.Suffix.PlayableRanges, playable)
+	return nil
+}
+
+// isContinuedBy reports whether next, which starts at offset and has media time 0 at the timestamp origin, continues p.
+func (p passage) isContinuedBy(next *media.Description, origin time.Duration, offset int64) bool {
+	isSameStream := func(a, b *media.Stream) bool { return a.ID == b.ID && a.Codec == b.Codec && !b.HasUnreliableSeeks }
+	meanGapDuration := time.Duration(float64(p.End) * float64(offset-p.getEndOffset()) / float64(p.getEndOffset()))
+	return slices.EqualFunc(p.Data.Description.ListMediaStreams(), next.ListMediaStreams(), isSameStream) &&
+		next.Origin-origin >= p.End && (!next.IsMPEG() || next.Start-origin-p.End <= maxGapDurationRatio*meanGapDuration+maxGapExcess)
+}
+
+// findCompleteStart returns the timestamp from which a passage after a gap has the packets of all its streams.
+func (p *titleProbe) findCompleteStart(ctx context.Context) (start time.Duration, err error) {
+	if start = p.data.Description.Origin; p.data.Description.Video != nil {
+		// With open GOPs or intra refresh, frames of the first GOP refer to earlier ones.
+		start, err = p.newScanner().FindSecondKeyframe(ctx)
+	}
+	for _, stream := range p.data.Description.ListMediaStreams() {
+		start = max(start, stream.Start)
+	}
+	return start, err
+}
