@@ -1,4 +1,4 @@
-# A short stretch with a larger picture was reduced (partly open)
+# A short stretch with a larger picture was reduced
 
 **Found by** the developers (models), as a limit of bug-resolution-ramp.md.
 
@@ -10,11 +10,10 @@
 twice, since one can be a transmission error. In a larger MP4 or Matroska file it adds the four keyframes or GOPs with most bytes.
 The review sees the changed tracks.
 
-**Open.** Above 32 MiB, a stretch between the samples is still reduced if the source has no index, or if its keyframes are not among the largest.
+A job that decodes a frame which the samples have missed stores nothing, and starts a new version. Its full probe compares all keyframes, and all frames of codecs
+whose decoder cannot skip. Jobs of that version do not check again, so a transmission error in a header causes at most one new version.
 
-**Rejected.** A new version with a full probe as soon as a job decodes a larger frame. It would answer 410 to every viewer of the title, discard its
-segments and hold it for a read of the whole source, to replace frames that are right at the resolution which the playlist declares.
+**Cost.** The probe reads all of a small source below 1080p whose keyframes state their size. For a missed stretch, the title's viewers get 410 once, its segments are
+discarded, and it waits for a read of the whole source. Not measured.
 
-**Cost.** The probe reads all of a small source below 1080p whose keyframes state their size. Not measured.
-
-**Test.** TestRenditionsFitAShortStretchWithALargerPicture (five inputs).
+**Tests.** TestRenditionsFitAShortStretchWithALargerPicture (five inputs), TestLargerPictureBetweenTheSamplesStartsAFullProbe (three).

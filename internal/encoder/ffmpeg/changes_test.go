@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -249,6 +251,37 @@ func TestRenditionsFitAPictureThatGrows(t *testing.T) {
 			title := probeTitle(t, generateGrowingPicture(t, test[0], test[1], test[2]))
 			require.NotNil(t, title.Manifest.FindTrack(segment.Track720p))
 			title.requireCentredSquare(t)
+		})
+	}
+}
+
+func TestLargerPictureBetweenTheSamplesStartsAFullProbe(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ extension, partExtension, options string }{
+		"H.264 in MPEG-TS": {"ts", "ts", h264Options}, "H.264 in MP4": {"mp4", "ts", h264Options},
+		"MPEG-4 in AVI": {"avi", "ts", "-c:v mpeg4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			generatePart := func(filter string, frameCount int) []byte {
+				return generateFile(t, test.partExtension, "-f lavfi -i %s -frames %d %s -g 5", filter, frameCount, test.options)
+			}
+			// The noise gives the small keyframes more bytes than the large ones.
+			small := generatePart("color=gray:s=160x90:r=5,noise=alls=100", 100)
+			data := concatenateParts(t, test.extension, small, generatePart("color=gray:s=1280x720:r=5", 10), small)
+			padding := make([]byte, maxSizeScanBytes)
+			if test.extension == "ts" {
+				padding = bytes.Repeat(append([]byte("\x47\x1F\xFF\x10"), make([]byte, 184)...), maxSizeScanBytes/188)
+			}
+			title := probeTitle(t, append(data, padding...))
+			require.Nil(t, title.Manifest.FindTrack(segment.Track720p))
+			_, err := title.encodeRun(t, segment.Track360p, 10, 11)
+			require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+			title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
+			require.NoError(t, err)
+			require.NotNil(t, title.Manifest.FindTrack(segment.Track720p))
+			_, err = title.encodeRun(t, segment.Track360p, 10, 11)
+			require.NoError(t, err)
 		})
 	}
 }

@@ -167,6 +167,9 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs,
 		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: reader.emitAfterSeekCheck(emit),
 	}
+	if video := reader.data.Description.Video; video != nil && !video.HasAllSizes {
+		transcodeJob.LadderVideo = video
+	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {
 		transcodeJob.Segments.End = job.Segments.Start + 1

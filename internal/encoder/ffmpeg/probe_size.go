@@ -25,15 +25,12 @@ const (
 	sizeSampleCount = 4
 	// The probe compares the headers of all keyframes of a source of up to maxSizeScanBytes, and decodes maxDecodedSizeCount.
 	maxSizeScanBytes, maxDecodedSizeCount = 32 << 20, 16
-	// maxIgnoredGrowth is the ratio of areas up to which a larger picture that adds no rendition is reduced to the first.
-	maxIgnoredGrowth = 2.5
 )
 
 // adoptLargestPicture describes a video that starts small by the largest of the keyframes that may have another size.
 func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 	video := p.data.Description.Video
-	renditionCount := len(transcode.ListRenditions(video))
-	if !video.CanChangeSize() || video.Crop != (media.Crop{}) || renditionCount == len(segment.Renditions) {
+	if video.HasAllSizes = p.readsEveryPacket && p.storedVideo == nil; !transcode.CanExtendLadder(video) {
 		return nil
 	}
 	reader := &titleReader{
@@ -41,19 +38,16 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 		openSource: func() *io.SectionReader { return source.NewReader(source.LimitReadAhead(ctx, 0), p.file) },
 	}
 	sampler := keyframeSampler{
-		titleReader: reader, count: sizeSampleCount, skipsUnchanged: true, isExhaustive: p.source.Size() <= maxSizeScanBytes,
-		extraTimes: p.listDensestKeyframes(),
+		titleReader: reader, count: sizeSampleCount, skipsUnchanged: true, extraTimes: p.listDensestKeyframes(),
+		isExhaustive: video.HasAllSizes || p.source.Size() <= maxSizeScanBytes,
 	}
 	keyframes, err := sampler.sampleKeyframes(ctx)
 	if err != nil || len(keyframes) == 0 {
 		return err
 	}
 	largest := slices.MaxFunc(keyframes, func(a, b probe.Keyframe) int { return cmp.Compare(a.Width*a.Height, b.Width*b.Height) })
-	enlarged := *video
-	enlarged.AdoptFormat(largest.FrameFormat)
-	if growth := float64(largest.Width*largest.Height) / float64(video.Width*video.Height); growth > maxIgnoredGrowth ||
-		growth > 1 && len(transcode.ListRenditions(&enlarged)) > renditionCount {
-		*video = enlarged
+	if transcode.ExceedsLadder(video, largest.FrameFormat) {
+		video.AdoptFormat(largest.FrameFormat)
 	}
 	return nil
 }
@@ -95,9 +89,13 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	description := s.data.Description
 	video, index := description.Video, s.data.getIndex()
 	times := video.ListSampleTimes(s.count)
+	isFull := s.isExhaustive && video.HasAllSizes
 	switch {
 	case description.IsMPEG():
 		return s.sampleMPEGKeyframes(ctx)
+	case isFull && !video.HasAllInheritedSets: // Otherwise the index locates each SPS.
+		frames, err := probe.Scanner{Runner: s.runner, Source: s.source, Description: description}.ListFrameFormats(ctx)
+		return frames, ignoreDamage(err)
 	case description.Format == media.FormatFLV:
 		return nil, nil // Another codec configuration starts a passage.
 	case !index.HasStream(video.Index):
@@ -105,11 +103,13 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 	}
 	configuration, _ := index.ReadCodecConfiguration(s.loadPage, video.Index) // Most codecs have none.
 	_, first, err := s.readKeyframe(container.NewReader(s.source), video.Start)
+	mayHaveLaterSPS := len(video.InheritedSets) > 0 || isFull && video.HasInBandSets
 	// Encoders that change the size of H.264 or HEVC put an SPS in every keyframe.
-	if err != nil || len(video.InheritedSets) == 0 && container.LacksSPS(video.Codec, configuration, first) {
+	if err != nil || !mayHaveLaterSPS && container.LacksSPS(video.Codec, configuration, first) {
 		return nil, ignoreDamage(err)
 	}
-	if times = append(times, s.extraTimes...); s.isExhaustive && container.FindSizeHeader(video.Codec, configuration, first) != nil {
+	times = append(times, s.extraTimes...)
+	if isFull || s.isExhaustive && container.FindSizeHeader(video.Codec, configuration, first) != nil {
 		if times, err = s.listSizeChanges(configuration); ignoreDamage(err) != nil {
 			return nil, err
 		}

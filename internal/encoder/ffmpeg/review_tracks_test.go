@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 func TestReviewFindsWrongAudioAndSubtitles(t *testing.T) {
@@ -48,6 +49,26 @@ func TestReviewOfASegmentFindsDroppedAudio(t *testing.T) {
 	require.ErrorIs(t, reviewSegment(1, 1), segment.ErrSuperseded)
 	require.NoError(t, reviewSegment(2, 1))
 	require.NoError(t, reviewSegment(1, firstRepairingRevision))
+}
+
+func TestReviewFindsSilenceOfAStillImageBesideAMissingChunk(t *testing.T) {
+	t.Parallel()
+	probeLecture := func(audio string) *testTitle {
+		return probeTitle(t, generateFile(t, "mkv",
+			"-f lavfi -i color=s=64x48:r=1:d=1 -f lavfi -i %s=r=16000:d=200 -c:v libx264 -c:a pcm_s16le", audio))
+	}
+	title, silent := probeLecture("sine"), probeLecture("anullsrc")
+	size := title.file.Size()
+	// The only frame, at which the search for the audio starts, is near the end.
+	gaps := []source.Range{{Start: size * 45 / 100, End: size * 55 / 100}, {Start: size * 9 / 10, End: size}}
+	for _, index := range []uint32{1, 35, 70} {
+		stored, err := silent.encodeRun(t, firstAudioTrack, index, index+1)
+		require.NoError(t, err)
+		job := title.newJob(firstAudioTrack, index, index+1)
+		job.File = gappedFile{title.file, gaps}
+		err = title.encoder.ReviewSegment(t.Context(), job, stored[0], firstRepairingRevision)
+		require.ErrorIs(t, err, segment.ErrSuperseded, "segment %d", index)
+	}
 }
 
 func TestReviewOfASegmentFindsAlteredText(t *testing.T) {

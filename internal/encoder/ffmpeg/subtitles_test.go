@@ -131,6 +131,12 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "long subtitle")
 
 	title = probeSource(24, "10")
+	subtitleTrack := segment.NewTrack(segment.KindSubtitles, 0)
+	for index, expectedWaitCount := range map[int]int{1: 0, 11: 1} {
+		_, audit, err := title.buildAuditedSegment(t, subtitleTrack, index)
+		require.NoError(t, err)
+		require.Equal(t, expectedWaitCount, audit.waitCount)
+	}
 	require.NoError(t, title.runAudit(t.Context(), ignoreProgress))
 	require.Equal(t, longCue, title.encodeCues(t, 4))
 
@@ -138,7 +144,8 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	require.True(t, title.NeedsAudit)
 	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "has no cue points")
 	require.ErrorIs(t, title.runAudit(t.Context(), ignoreProgress), encoder.ErrNeedsFullProbe)
-	var err error
+	_, _, err := title.buildAuditedSegment(t, subtitleTrack, 4)
+	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
 	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)
 	require.False(t, title.NeedsAudit)

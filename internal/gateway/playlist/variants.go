@@ -25,9 +25,11 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 		rendition.PeakBitsPerSecond = computePeakBitrate(rendition)
 		rendition.BitsPerSecond = estimateAverageBitrate(manifest, rendition)
 	}
-	switch {
-	case original == nil || selection == SelectEncoded:
+	if original == nil || selection == SelectEncoded {
 		return renditions
+	}
+	original = new(*original)
+	switch original.PeakBitsPerSecond = original.ComputeDeclaredPeak(); {
 	case selection == SelectOriginal,
 		manifest.Original.IsStandalone && original.PeakBitsPerSecond <= renditions[0].PeakBitsPerSecond:
 		return []segment.TrackInfo{*original}

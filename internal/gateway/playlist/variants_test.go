@@ -65,3 +65,12 @@ func TestDefaultPlaylistOmitsARenditionThatSavesNoBandwidth(t *testing.T) {
 	original.BitsPerSecond, original.PeakBitsPerSecond = 1_200_000, 1_500_000
 	require.Len(t, listVariants(manifest, SelectDefault), 2)
 }
+
+func TestLowRateOriginalDeclaresThePeakOfItsEncodes(t *testing.T) {
+	manifest := newLadderManifest()
+	original := manifest.FindTrack(segment.TrackOriginal)
+	original.BitsPerSecond, original.PeakBitsPerSecond = 100_000, 116_000
+	variants := listVariants(manifest, SelectDefault)
+	require.Equal(t, []int{440_000, 439_999}, []int{variants[0].PeakBitsPerSecond, variants[1].PeakBitsPerSecond})
+	require.Equal(t, 116_000, original.PeakBitsPerSecond)
+}

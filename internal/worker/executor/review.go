@@ -44,9 +44,8 @@ func (e *Executor) reviewSource(ctx context.Context, task Task, name string) (en
 		job := encoder.Job{Title: task.Title, Manifest: stored, File: file, LoadIndexPage: e.newPageLoader(task, stored)}
 		return reviewer.Review(ctx, job)
 	})
-	if problem.GetCode(err) == problem.SourceDamaged && probe.Manifest != nil {
-		// The review cannot pass, but the other chunks can show that a stored segment is wrong. Its probe has
-		// succeeded, so the next version would play.
+	if problem.GetCode(err) == problem.SourceDamaged {
+		// The review cannot pass, but the other chunks can show that a stored segment is wrong.
 		return probe, cmp.Or(e.reviewStoredSegments(ctx, task, reviewer, stored, stored, e.newPageLoader(task, stored)), err)
 	} else if err != nil {
 		return probe, err

@@ -72,7 +72,7 @@ type damagedReviewer struct{ fake.Encoder }
 var errMissingChunk = problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")
 
 func (damagedReviewer) Review(context.Context, encoder.Job) (encoder.Probe, error) {
-	return encoder.Probe{Manifest: &segment.Manifest{}}, errMissingChunk
+	return encoder.Probe{}, errMissingChunk
 }
 
 func (damagedReviewer) ReviewSegment(_ context.Context, job encoder.Job, _ []byte, _ int) error {

@@ -93,20 +93,36 @@ func (s *KeyframeScan) addRecord(record scanRecord) {
 			s.FlaggedPacketCount++
 		}
 	} else if record.getField("key_frame") == "1" {
-		var pixelRatio ratio
-		_ = pixelRatio.UnmarshalText([]byte(record.getField("sample_aspect_ratio"))) // Never fails.
-		width, _ := strconv.Atoi(record.getField("width"))
-		height, _ := strconv.Atoi(record.getField("height"))
-		instant, _ := record.getTime("pts_time", "pkt_dts_time")
-		s.Keyframes = append(s.Keyframes, Keyframe{
-			Time: instant, DisplayAspectRatio: float64(width) * cmp.Or(pixelRatio.getValue(), 1) / float64(height),
-			IsInterlaced: record.getField("interlaced_frame") == "1",
-			FrameFormat: media.FrameFormat{
-				Width: width, Height: height, PixelAspectRatio: pixelRatio.getValue(), ColorSpace: record.getField("color_space"),
-				ColorPrimaries: record.getField("color_primaries"), ColorTransfer: record.getField("color_transfer"),
-			},
-		})
+		s.Keyframes = append(s.Keyframes, parseFrame(record))
 	}
+}
+
+func parseFrame(record scanRecord) Keyframe {
+	var pixelRatio ratio
+	_ = pixelRatio.UnmarshalText([]byte(record.getField("sample_aspect_ratio"))) // Never fails.
+	width, _ := strconv.Atoi(record.getField("width"))
+	height, _ := strconv.Atoi(record.getField("height"))
+	instant, _ := record.getTime("pts_time", "pkt_dts_time")
+	return Keyframe{
+		Time: instant, DisplayAspectRatio: float64(width) * cmp.Or(pixelRatio.getValue(), 1) / float64(height),
+		IsInterlaced: record.getField("interlaced_frame") == "1",
+		FrameFormat: media.FrameFormat{
+			Width: width, Height: height, PixelAspectRatio: pixelRatio.getValue(), ColorSpace: record.getField("color_space"),
+			ColorPrimaries: record.getField("color_primaries"), ColorTransfer: record.getField("color_transfer"),
+		},
+	}
+}
+
+// ListFrameFormats reads the whole source, and returns the first frame with each format. It decodes only keyframes, unless
+// the decoder cannot skip others, such as that of VP9, in which they can change the size.
+func (s Scanner) ListFrameFormats(ctx context.Context) (frames []Keyframe, err error) {
+	isKnown := map[media.FrameFormat]bool{}
+	err = s.scanVideo(ctx, func(record scanRecord) {
+		if frame := parseFrame(record); record.isFrame() && !isKnown[frame.FrameFormat] {
+			isKnown[frame.FrameFormat], frames = true, append(frames, frame)
+		}
+	}, keyframeArguments...)
+	return frames, err
 }
 
 // LateKeyframe is the first keyframe of a video that starts within a GOP.

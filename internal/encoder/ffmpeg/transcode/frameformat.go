@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -27,7 +28,7 @@ const (
 
 // The lines of reportFilter: two for each frame, and one for each configuration of the filter graph.
 var (
-	frameLine = regexp.MustCompile(`^n: *\d+ pts: *(\d+) .* s:(\d+)x(\d+) `)
+	frameLine = regexp.MustCompile(`^n: *\d+ pts: *(\d+) .* sar:(\d+)/(\d+) s:(\d+)x(\d+) `)
 	colorLine = regexp.MustCompile(`^color_range:\w+ color_space:([\w-]+) color_primaries:([\w-]+) color_trc:([\w-]+)$`)
 )
 
@@ -55,6 +56,8 @@ func (e *formatChangeError) Error() string {
 type formatMonitor struct {
 	video  *media.Video
 	format frameFormat
+	// ladderVideo is Job.LadderVideo.
+	ladderVideo *media.Video
 	// firstFrame is the output frame with timestamp 0.
 	firstFrame int64
 	// hasOrientation is nil if the job already follows orientation messages, or ignores them. Otherwise a message sets it.
@@ -66,6 +69,7 @@ type formatMonitor struct {
 	width, height int
 	graphCount    int
 	change        *formatChangeError
+	sizeErr       error
 }
 
 func (m *formatMonitor) visitLine(line string) {
@@ -78,8 +82,14 @@ func (m *formatMonitor) visitLine(line string) {
 	} else if match := frameLine.FindStringSubmatch(line); match != nil {
 		timestamp, _ := strconv.ParseInt(match[1], 10, 64)
 		m.frameNumber = m.firstFrame + timestamp
-		m.width, _ = strconv.Atoi(match[2])
-		m.height, _ = strconv.Atoi(match[3])
+		pixelWidth, _ := strconv.ParseFloat(match[2], 64)
+		pixelHeight, _ := strconv.ParseFloat(match[3], 64)
+		m.width, _ = strconv.Atoi(match[4])
+		m.height, _ = strconv.Atoi(match[5])
+		frame := media.FrameFormat{Width: m.width, Height: m.height, PixelAspectRatio: pixelWidth / max(pixelHeight, 1)}
+		if m.ladderVideo != nil && m.sizeErr == nil && ExceedsLadder(m.ladderVideo, frame) {
+			m.sizeErr = fmt.Errorf("%w: frame %d has %dx%d pixels", encoder.ErrNeedsFullProbe, m.frameNumber, m.width, m.height)
+		}
 	} else if match := colorLine.FindStringSubmatch(line); match != nil && m.change == nil && m.width > 0 {
 		format := m.format
 		format.conversion = InferFrameConversion(m.video, media.FrameFormat{
@@ -96,6 +106,8 @@ func (m *formatMonitor) checkFrames(endFrame int64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
+	case m.sizeErr != nil:
+		return m.sizeErr
 	case m.graphCount > 1:
 		return errGraphRestarted
 	case m.hasOrientation != nil && m.hasOrientation.Load():

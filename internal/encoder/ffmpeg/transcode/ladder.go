@@ -10,6 +10,9 @@ import (
 // sizeTolerance lets a slightly cropped source, such as 1916x1076, have a rendition at its own size.
 const sizeTolerance = 1.02
 
+// maxIgnoredGrowth is the ratio of areas up to which a larger picture that adds no rendition is reduced to the first.
+const maxIgnoredGrowth = 2.5
+
 // ListRenditions returns the video tracks of a source, without codec and init
 // segment. Each fits the displayed picture, without enlarging it, into the box
 // of a ladder step, which is turned for a portrait picture.
@@ -30,6 +33,22 @@ func ListRenditions(video *media.Video) []segment.TrackInfo {
 		})
 	}
 	return tracks
+}
+
+// CanExtendLadder reports whether ExceedsLadder can be true for a frame of video.
+func CanExtendLadder(video *media.Video) bool {
+	return video.CanChangeSize() && video.Crop == (media.Crop{}) && len(ListRenditions(video)) < len(segment.Renditions)
+}
+
+// ExceedsLadder reports whether frame is so much larger than video that the renditions must be fitted to it.
+func ExceedsLadder(video *media.Video, frame media.FrameFormat) bool {
+	growth := float64(frame.Width*frame.Height) / float64(video.Width*video.Height)
+	if growth <= 1 || !CanExtendLadder(video) {
+		return false
+	}
+	enlarged := *video
+	enlarged.AdoptFormat(frame)
+	return growth > maxIgnoredGrowth || len(ListRenditions(&enlarged)) > len(ListRenditions(video))
 }
 
 // scaleDimension returns the even number nearest to length*scale that does not exceed length.

@@ -16,11 +16,11 @@ func (j *Job) computeRateLimit() (bitsPerSecond, bufferBits int) {
 		for index := j.Segments.Start; index < j.Segments.End; index++ {
 			shortest = min(shortest, min(timeline.GetStart(index+1), timeline.End)-timeline.GetStart(index))
 		}
-		rate := replacementShare * float64(max(track.PeakBitsPerSecond, segment.MinEnforcedPeak)) / 2
+		rate := replacementShare * float64(track.ComputeDeclaredPeak()) / 2
 		return int(rate), int(rate * shortest.Seconds())
 	}
 	if peak := j.Manifest.FindLowestRenditionPeak(); peak > 0 && track.Track == j.Manifest.Tracks[0].Track {
-		track.BitsPerSecond = min(track.BitsPerSecond, int(float64(max(peak, segment.MinEnforcedPeak))/segment.PeakVideoRatio))
+		track.BitsPerSecond = min(track.BitsPerSecond, int(float64(peak)/segment.PeakVideoRatio))
 	}
 	return track.BitsPerSecond, computeBufferBits(&track)
 }

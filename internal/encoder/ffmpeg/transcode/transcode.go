@@ -37,6 +37,9 @@ type Job struct {
 	PrefersQuality bool
 	// RejectsUndecodedAudio makes an audio frame that the decoder rejects fail with ErrUndecodedAudio, instead of being silent.
 	RejectsUndecodedAudio bool
+	// LadderVideo, if set, is the video to which the renditions were fitted. A frame that exceeds them fails with
+	// encoder.ErrNeedsFullProbe.
+	LadderVideo *media.Video
 	// PadsPicture means that the track can have another aspect ratio than the video.
 	PadsPicture bool
 

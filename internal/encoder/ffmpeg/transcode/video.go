@@ -121,7 +121,7 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 	}
 	firstFrame, _ := r.computeJobFrames()
 	damage := newDamageMonitor(in, r.video.End-r.Origin)
-	formats := &formatMonitor{video: r.video, format: r.format, firstFrame: firstFrame}
+	formats := &formatMonitor{video: r.video, ladderVideo: r.LadderVideo, format: r.format, firstFrame: firstFrame}
 	if r.video.FollowsOrientationMessages() && !r.followsOrientation {
 		formats.hasOrientation = cmp.Or(in.HasFedOrientation, new(atomic.Bool))
 	}

@@ -3,7 +3,9 @@ package matroska
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/media/container"
 )
@@ -21,20 +23,18 @@ func (i *Index) AwaitsLongCues() bool {
 	return false
 }
 
-// HasLongCues reports whether FindLongCues has listed a subtitle.
-func (i *Index) HasLongCues() bool {
+// CountLongCues returns the number of subtitles that FindLongCues has listed.
+func (i *Index) CountLongCues() (count int) {
 	for _, track := range i.Tracks {
-		if len(track.Subtitles.LongCues) > 0 {
-			return true
-		}
+		count += len(track.Subtitles.LongCues)
 	}
-	return false
+	return count
 }
 
-// FindLongCues reads the whole source, and sets SubtitleTrack.LongCues of each track that awaits them.
-// It calls reportProgress after each few megabytes, and stops at its error or at a malformed element.
-func (i *Index) FindLongCues(reader *container.Reader, reportProgress func() error) error {
-	const stepBytes = 1 << 20
+// FindLongCues reads the whole source, and sets SubtitleTrack.LongCues of each track that awaits them. After each few megabytes,
+// it calls reportProgress with the timestamp up to which they are complete. It stops at its error or at a malformed element.
+func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(timestamp time.Duration) error) error {
+	const stepBytes, stepsPerReport = 1 << 20, 8
 	blocks := map[int64][]container.Sample{}
 	for _, track := range i.Tracks {
 		if track.Subtitles.AwaitsLongCues {
@@ -43,29 +43,39 @@ func (i *Index) FindLongCues(reader *container.Reader, reportProgress func() err
 	}
 	// Each checkpoint has the highest timestamp before its offset.
 	var checkpoints []container.Sample
-	var latest int64
+	setLongCues := func(isComplete bool) {
+		for streamIndex, track := range i.Tracks {
+			if track.Subtitles.AwaitsLongCues {
+				track.Subtitles.LongCues, track.Subtitles.AwaitsLongCues = selectLongCues(blocks[track.Number], checkpoints), !isComplete
+				i.Tracks[streamIndex] = track
+			}
+		}
+	}
+	latest, earliestSinceReport := int64(0), int64(math.MaxInt64)
 	var progressErr error
 	reader.PlanReads()
 	err := scanBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
 		if sample.Offset >= int64(len(checkpoints))*stepBytes {
-			if checkpoints = append(checkpoints, container.Sample{Offset: sample.Offset, PTS: latest}); len(checkpoints)%8 == 0 {
-				progressErr = reportProgress()
+			checkpoints = append(checkpoints, container.Sample{Offset: sample.Offset, PTS: latest})
+			if len(checkpoints)%stepsPerReport == 0 {
+				setLongCues(false)
+				progressErr, earliestSinceReport = reportProgress(i.Timescale.ConvertToDuration(earliestSinceReport)), math.MaxInt64
 			}
 		}
-		if latest = max(latest, sample.PTS); blocks[trackNumber] != nil {
+		latest, earliestSinceReport = max(latest, sample.PTS), min(earliestSinceReport, sample.PTS)
+		if blocks[trackNumber] != nil {
 			blocks[trackNumber] = append(blocks[trackNumber], sample)
 		}
 		return progressErr == nil
 	})
-	checkpoints = append(checkpoints, container.Sample{Offset: reader.Size(), PTS: latest})
-	for streamIndex, track := range i.Tracks {
-		track.Subtitles.LongCues, track.Subtitles.AwaitsLongCues = selectLongCues(blocks[track.Number], checkpoints), false
-		i.Tracks[streamIndex] = track
-	}
 	if errors.Is(err, container.ErrUnsupported) {
-		return nil
+		err = nil
 	}
-	return cmp.Or(err, progressErr)
+	if err = cmp.Or(err, progressErr); err == nil {
+		checkpoints = append(checkpoints, container.Sample{Offset: reader.Size(), PTS: latest})
+		setLongCues(true)
+	}
+	return err
 }
 
 // selectLongCues returns the blocks that subtitleSearch.addUnindexedBlocks does not reach from their ends.

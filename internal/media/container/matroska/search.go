@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -37,6 +38,53 @@ func (s *trackSearch) getStart() int64 { return s.index.Timescale.ConvertToTicks
 // findSamples returns the result of a container.Selection over all blocks of the track.
 // It omits an audio block that precedes the time range by a long gap.
 func (s *trackSearch) findSamples() ([]container.Sample, error) {
+	samples, err := s.findSamplesNearCluster()
+	if problem.GetCode(err) != problem.SourceDamaged || s.timeRange.Kind != segment.KindAudio {
+		return samples, err
+	}
+	// The audio can lie far from the unreadable chunk, on either side.
+	for _, skipsDamage := range []bool{false, true} {
+		keyframe, offset, searchErr := s.bisectTrack(skipsDamage)
+		if searchErr != nil {
+			return nil, searchErr
+		} else if keyframe == nil || s.getStart()-keyframe.PTS > s.index.Timescale.ConvertToTicks(media.MaxInterleaveError) {
+			continue
+		} else if samples, err = s.selectSamples(offset); problem.GetCode(err) != problem.SourceDamaged {
+			break
+		}
+	}
+	return samples, err
+}
+
+// bisectTrack returns one of the track's last keyframes before the start time and the offset of a cluster before it, or nil.
+// At damage, it continues in the later half if skipsDamage, and otherwise in the earlier.
+func (s *trackSearch) bisectTrack(skipsDamage bool) (latest *container.Sample, offset int64, _ error) {
+	for low, high := s.index.FirstCluster, s.reader.Size(); low < high; {
+		middle := (low + high) / 2
+		if high-low <= searchBytes {
+			middle = low
+		}
+		var keyframe *container.Sample
+		cluster, err := searchCluster(s.reader, middle, high)
+		if err == nil && cluster.Offset < high {
+			keyframe, err = s.findKeyframe(cluster.Offset, cluster.Offset+maxAudioGapBytes)
+		}
+		switch {
+		case err != nil && problem.GetCode(err) != problem.SourceDamaged && !errors.Is(err, container.ErrUnsupported):
+			return nil, 0, err
+		case keyframe != nil && keyframe.PTS <= s.getStart():
+			latest, offset, low = keyframe, cluster.Offset, cluster.Offset+1
+		case err != nil && skipsDamage:
+			low = middle + searchBytes/4
+		default:
+			high = middle
+		}
+	}
+	return latest, offset, nil
+}
+
+// findSamplesNearCluster is findSamples from the cluster that has the start time.
+func (s *trackSearch) findSamplesNearCluster() ([]container.Sample, error) {
 	for margin := time.Duration(0); ; margin = max(4*margin, time.Second) {
 		offset, err := s.index.findCluster(s.reader, s.loadPage, s.index.Timescale.ConvertToTicks(s.timeRange.Start-margin))
 		if err != nil {

@@ -102,7 +102,8 @@ func (t *Tables) FindResumption(reader *container.Reader, offset int64) (contain
 		return container.Resumption{}, container.ErrUnsupported
 	}
 	signature := []byte("moof\x00\x00\x00\x10mfhd")
-	offset, err := reader.FindSignature(offset+wordBytes, reader.Size(), signature, len(signature), func([]byte) bool { return true })
+	offset, err := reader.FindSignature(offset+wordBytes, reader.Size(), signature, len(signature),
+		func([]byte) bool { return true })
 	if err != nil || offset == reader.Size() {
 		return container.Resumption{}, cmp.Or(err, container.ErrUnsupported)
 	}
