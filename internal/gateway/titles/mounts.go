@@ -3,6 +3,7 @@ package titles
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // A missing title counts as deleted only while the mounts on which it was last found are mounted. A gateway
@@ -28,9 +30,13 @@ const (
 	probeWaitTimeout = time.Minute
 	// maxMountListings leaves most of maxSourceCalls to titles that exist.
 	maxMountListings = 64
+	// loggedMountsTimeout bounds the time for which another title's hung disk delays the answer for a missing title.
+	loggedMountsTimeout = 250 * time.Millisecond
 	// mountCacheBytes holds about 100,000 titles. mountBytes is the memory of an entry, and of each of its mounts.
 	mountCacheBytes, mountBytes = 32 << 20, 128
 )
+
+var errUnreadableMounts = errors.New("its recorded mounts are unreadable")
 
 // mountRecord is an object in segment.TrackMounts.
 type mountRecord struct {
@@ -46,6 +52,8 @@ type titleMounts struct {
 	mounts []source.Mount
 	// recordedAs is the key of index 0 of the track that is known to agree, or nil.
 	recordedAs atomic.Pointer[manifestKey]
+	// nextRecord is the key of the first record that is not older than mounts, or nil if that is unknown.
+	nextRecord atomic.Pointer[manifestKey]
 }
 
 // mountMemory is nil for a catalog without directories.
@@ -98,14 +106,15 @@ func (r *Resolver) loadMountedStatus(ctx context.Context, id string, previous so
 
 // confirmAbsence repeats the look-up that gave status between two checks of the mounts, because they can change meanwhile.
 func (r *Resolver) confirmAbsence(ctx context.Context, id, name string, previous, status sourceStatus) (sourceStatus, error) {
-	expected, err := r.listLoggedMounts(ctx)
-	if err != nil || len(expected) > 0 && r.mounts.inspector.CheckMounts(ctx, name, expected) != nil {
-		expected, err = r.readExpectedMounts(ctx, id)
+	knownMounts, knownVersion, isKnown := r.findKnownMounts(ctx, id)
+	expected, err := r.checkLoggedMounts(ctx, name)
+	if err != nil {
+		expected, err = r.readExpectedMounts(ctx, id, knownVersion)
 	}
-	if known, isKnown := r.mounts.byTitle.GetIfPresent(id); isKnown {
-		expected = append(expected, known.mounts...)
+	if isKnown {
+		expected = append(expected, knownMounts...)
 	} else if err != nil && previous.notFoundErr == nil {
-		return status, problem.Errorf(problem.Busy, "title %q is missing, and its recorded mounts are unreadable: %w", id, err)
+		return status, problem.Errorf(problem.Busy, "title %q is missing, and %w: %w", id, errUnreadableMounts, err)
 	}
 	if len(expected) == 0 {
 		return status, nil
@@ -119,8 +128,87 @@ func (r *Resolver) confirmAbsence(ctx context.Context, id, name string, previous
 	return status, r.mounts.inspector.CheckMounts(ctx, name, expected)
 }
 
-// readExpectedMounts returns the recorded mounts of the versions of title id that are neither replaced nor deleted.
-func (r *Resolver) readExpectedMounts(ctx context.Context, id string) (expected []source.Mount, _ error) {
+// checkLoggedMounts is listLoggedMounts, but fails unless all are mounted. name is that of the missing title.
+func (r *Resolver) checkLoggedMounts(ctx context.Context, name string) ([]source.Mount, error) {
+	logged, err := r.listLoggedMounts(ctx)
+	if err != nil || len(logged) == 0 {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, loggedMountsTimeout)
+	defer cancel()
+	return logged, r.mounts.inspector.CheckMounts(ctx, name, logged)
+}
+
+// findKnownMounts returns the mounts on which a gateway of this host last found title id, if this one has.
+// They replace all records of version, which is zero if their order is unknown.
+func (r *Resolver) findKnownMounts(ctx context.Context, id string) (_ []source.Mount, version segment.TitleVersion, isKnown bool) {
+	known, isKnown := r.mounts.byTitle.GetIfPresent(id)
+	if !isKnown {
+		return nil, version, false
+	}
+	next := known.nextRecord.Load()
+	if next == nil || next.resetCount != r.config.View.GetResetCount() {
+		return known.mounts, version, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	title := r.config.View.AcquireTitle(id, next.Title)
+	defer title.Release()
+	waitErr := title.WaitUntilSynchronized(ctx)
+	later, err := r.readMountRecords(ctx, next.Key, countMarkers(title, segment.TrackMounts))
+	if cmp.Or(waitErr, err) != nil {
+		return known.mounts, version, true
+	} else if len(later) == 1 && later[0].Host == r.mounts.host {
+		return later[0].Mounts, next.Title, true
+	}
+	return append(joinMounts(later), known.mounts...), next.Title, true
+}
+
+// adoptRecordedMounts takes the recorded mounts of version for those of title id, unless a later version exists.
+// Unlike a listing, that works while the store cannot commit, as does the serving of version.
+func (r *Resolver) adoptRecordedMounts(ctx context.Context, id string, version segment.TitleVersion) (isAdopted bool) {
+	if _, isKnown := r.mounts.byTitle.GetIfPresent(id); isKnown {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	resetCount := r.config.View.GetResetCount()
+	title := r.config.View.AcquireTitle(id, version)
+	defer title.Release()
+	if title.WaitUntilSynchronized(ctx) != nil || title.IsReady(segment.TrackSuperseded, 0) ||
+		isMarked(title, segment.TrackReplacements) {
+		return false
+	}
+	count := countMarkers(title, segment.TrackMounts)
+	if count == 0 { // That shows a title on "/", unless version is unknown or only supplies subtitles.
+		manifest, err := r.GetManifest(ctx, id, version, func() error { return model.ErrNotFound })
+		if err != nil {
+			return false
+		} else if _, isSubtitleVersion := (segment.TitleRef{Revision: manifest.Origin.Revision}).GetSidecarRevision(); isSubtitleVersion {
+			return false
+		}
+	}
+	records, err := r.readMountRecords(ctx, version.Key(segment.TrackMounts, 0), count)
+	if err != nil {
+		return false
+	}
+	adopted := &titleMounts{mounts: joinMounts(records)}
+	adopted.nextRecord.Store(&manifestKey{version.Key(segment.TrackMounts, count), resetCount})
+	_, isAdopted = r.mounts.byTitle.SetIfAbsent(strings.Clone(id), adopted)
+	return isAdopted
+}
+
+func joinMounts(records []mountRecord) (mounts []source.Mount) {
+	for _, record := range records {
+		mounts = append(mounts, record.Mounts...)
+	}
+	return mounts
+}
+
+// readExpectedMounts returns the recorded mounts of the versions of title id that are not replaced, deleted or excluded.
+func (r *Resolver) readExpectedMounts(
+	ctx context.Context, id string, excluded segment.TitleVersion,
+) (expected []source.Mount, _ error) {
 	if !r.mounts.listings.TryAcquire(1) {
 		return nil, fmt.Errorf("%d other missing titles are being looked up", maxMountListings)
 	}
@@ -131,25 +219,22 @@ func (r *Resolver) readExpectedMounts(ctx context.Context, id string) (expected 
 	counts := countEntries(entries)
 	for first, count := range counts {
 		version := first.Title
-		if first.Track != segment.TrackMounts ||
+		if first.Track != segment.TrackMounts || version == excluded ||
 			counts[version.Key(segment.TrackReplacements, 0)]%2 == 1 || counts[version.Key(segment.TrackDeletions, 0)]%2 == 1 {
 			continue
 		}
-		records, readErr := r.readMountRecords(ctx, version, count)
-		for _, record := range records {
-			expected = append(expected, record.Mounts...)
-		}
-		err = cmp.Or(err, readErr)
+		records, readErr := r.readMountRecords(ctx, first, count)
+		expected, err = append(expected, joinMounts(records)...), cmp.Or(err, readErr)
 	}
 	return expected, err
 }
 
-// readMountRecords returns this host's last record among the first count of version. If it has none, it
+// readMountRecords returns this host's last record from first on, in a track of count. If it has none, it
 // returns the last one for each set of mount points, because other hosts can have other layouts.
-func (r *Resolver) readMountRecords(ctx context.Context, version segment.TitleVersion, count uint32) ([]mountRecord, error) {
+func (r *Resolver) readMountRecords(ctx context.Context, first segment.Key, count uint32) ([]mountRecord, error) {
 	var others []mountRecord
-	for ; count > 0; count-- {
-		record, err := r.readMountRecord(ctx, version.Key(segment.TrackMounts, count-1))
+	for ; count > first.Index; count-- {
+		record, err := r.readMountRecord(ctx, first.Title.Key(segment.TrackMounts, count-1))
 		switch {
 		case err != nil:
 			return nil, err
@@ -201,16 +286,20 @@ func (r *Resolver) recordMounts(ref segment.TitleRef, known *titleMounts, isPart
 	defer cancel()
 	ref, err := r.skipEndedGenerations(ctx, ref)
 	first := manifestKey{ref.Key(segment.TrackMounts, 0), r.config.View.GetResetCount()}
-	if recordedAs := known.recordedAs.Load(); err != nil || recordedAs != nil && *recordedAs == first {
+	if err != nil {
 		return err
 	}
 	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
 	defer title.Release()
 	count := countMarkers(title, segment.TrackMounts)
-	if count == 0 && len(known.mounts) == 0 || count > 0 && isPartial || count >= maxMarkerCount {
+	if !isPartial {
+		known.nextRecord.Store(&manifestKey{ref.Key(segment.TrackMounts, count), first.resetCount})
+	}
+	if recordedAs := known.recordedAs.Load(); recordedAs != nil && *recordedAs == first ||
+		count == 0 && len(known.mounts) == 0 || count > 0 && isPartial || count >= maxMarkerCount {
 		return nil
 	}
-	records, err := r.readMountRecords(ctx, ref.TitleVersion, count)
+	records, err := r.readMountRecords(ctx, first.Key, count)
 	if err != nil {
 		return err
 	}

@@ -33,12 +33,22 @@ type poller[Value any] struct {
 	load func(ctx context.Context, id string, previous Value) (Value, error)
 	// onLoad, if set, is called once a loaded value is the latest. It must not block.
 	onLoad func(id string, value Value)
+	// isFound, if set, reports whether value is that of a title that the source has.
+	isFound func(value Value) bool
+	// A client can fill otherQueue by naming missing titles, so the titles that were found have their own.
+	foundQueue, otherQueue *loadQueue
+	states                 *otter.Cache[string, *pollState[Value]]
+	lifetime               context.Context
+}
+
+// loadQueue runs at most maxSourceCalls loads at once.
+type loadQueue struct {
 	// loadCount includes the loads that wait for calls.
 	loadCount atomic.Int64
-	states    *otter.Cache[string, *pollState[Value]]
 	calls     *semaphore.Weighted
-	lifetime  context.Context
 }
+
+func newLoadQueue() *loadQueue { return &loadQueue{calls: semaphore.NewWeighted(maxSourceCalls)} }
 
 // observation is the result of one call of the source.
 type observation[Value any] struct {
@@ -59,7 +69,7 @@ type pollState[Value any] struct {
 
 func newPoller[Value any](lifetime context.Context, load func(context.Context, string, Value) (Value, error)) *poller[Value] {
 	return &poller[Value]{
-		lifetime: lifetime, load: load, calls: semaphore.NewWeighted(maxSourceCalls),
+		lifetime: lifetime, load: load, foundQueue: newLoadQueue(), otherQueue: newLoadQueue(),
 		states: otter.Must(&otter.Options[string, *pollState[Value]]{
 			MaximumWeight: maxPolledBytes,
 			Weigher:       func(id string, _ *pollState[Value]) uint32 { return uint32(entryOverheadBytes + idCopyCount*len(id)) },
@@ -95,10 +105,14 @@ func (p *poller[Value]) updateLatest(id string, update func(*observation[Value])
 func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time.Duration) *observation[Value] {
 	state := p.getState(id)
 	state.mutex.Lock()
-	if state.loaded == nil && (timeout > 0 || p.loadCount.Load() < maxSourceCalls) {
-		p.loadCount.Add(1)
+	queue := p.otherQueue
+	if p.isFound != nil && p.isFound(state.latest.Load().value) {
+		queue = p.foundQueue
+	}
+	if state.loaded == nil && (timeout > 0 || queue.loadCount.Load() < maxSourceCalls) {
+		queue.loadCount.Add(1)
 		state.loaded, state.startedAt = make(chan struct{}), time.Now()
-		go p.runLoad(strings.Clone(id), state)
+		go p.runLoad(strings.Clone(id), state, queue)
 	}
 	loaded, remaining := state.loaded, timeout-time.Since(state.startedAt)
 	state.mutex.Unlock()
@@ -120,14 +134,14 @@ func (p *poller[Value]) confirmValue(ctx context.Context, id string, observed *o
 }
 
 // runLoad ends after sourceTimeout, even though a call into a hung file system does not.
-func (p *poller[Value]) runLoad(id string, state *pollState[Value]) {
+func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQueue) {
 	ctx, cancel := context.WithTimeout(p.lifetime, sourceTimeout)
 	defer cancel()
-	defer p.loadCount.Add(-1)
+	defer queue.loadCount.Add(-1)
 	results := make(chan observation[Value], 1)
-	if p.calls.Acquire(ctx, 1) == nil {
+	if queue.calls.Acquire(ctx, 1) == nil {
 		go func() {
-			defer p.calls.Release(1)
+			defer queue.calls.Release(1)
 			if value, err := p.load(ctx, id, state.latest.Load().value); ctx.Err() == nil {
 				results <- observation[Value]{value: value, err: err}
 			}

@@ -3,6 +3,7 @@ package titles
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,9 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 		return nil
 	}
 	status := r.lookUpStatus(ctx, id)
+	if errors.Is(status.err, errUnreadableMounts) && r.adoptRecordedMounts(ctx, id, version) {
+		status = r.statuses.reloadValue(ctx, id, sourceWaitTimeout)
+	}
 	if status.err == nil && status.value.notFoundErr != nil {
 		r.recordDeletion(ctx, id, version)
 	}

@@ -85,7 +85,8 @@ func NewResolver(config Config) *Resolver {
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	r.watchMountLog()
 	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadMountedStatus), newPoller(r.lifetime, r.loadSidecars)
-	r.statuses.onLoad = r.startAudit
+	r.statuses.onLoad, r.statuses.isFound = r.startAudit, sourceStatus.hasTitle
+	r.sidecars.isFound = func(sidecars sidecarStatus) bool { return sidecars.isKnown }
 	return r
 }
 

@@ -87,12 +87,13 @@ func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, 
 	if err := checkTitleName(name); err != nil {
 		return "", err
 	}
+	// In a large directory the search takes over 1,000 look-ups, and a client can name any number of missing titles.
+	if err := c.requireTitleInDirectory(ctx, name); err != nil {
+		return "", err
+	}
 	sidecars, err := c.findSidecars(ctx, name)
-	if err == nil && len(sidecars) == 0 && c.sourceDirectory != nil {
-		// The directory can be a mount point without its disk.
-		if _, err = c.store.Stat(ctx, name); problem.GetCode(err) == problem.TitleNotFound {
-			err = problem.Errorf(problem.SourceUnavailable, "%q is missing, so its subtitle files are unknown", name)
-		}
+	if err == nil && len(sidecars) == 0 {
+		err = c.requireTitleInDirectory(ctx, name)
 	}
 	if err != nil || len(sidecars) == 0 {
 		return "", err
@@ -119,6 +120,16 @@ func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, 
 		revision += source.ArchivedSidecarsSeparator + fmt.Sprintf("%.4x", sha256.Sum256(fmt.Append(nil, isArchived)))
 	}
 	return revision, nil
+}
+
+// requireTitleInDirectory fails if the source is a directory that lacks title name. That can be a mount point without its disk.
+func (c *Catalog) requireTitleInDirectory(ctx context.Context, name string) error {
+	if c.sourceDirectory != nil {
+		if _, err := c.store.Stat(ctx, name); problem.GetCode(err) == problem.TitleNotFound {
+			return problem.Errorf(problem.SourceUnavailable, "%q is missing, so its subtitle files are unknown", name)
+		}
+	}
+	return nil
 }
 
 // readExactRevision returns a token for the content of a sidecar, which is empty after an error.

@@ -29,14 +29,23 @@ func (t *Table) DescribeMount(point string) (source.Mount, bool) {
 	}, true
 }
 
-// IsMounted reports whether the table has expected. An empty FileSystemID matches any.
-func (t *Table) IsMounted(expected source.Mount) bool {
-	point, err := url.PathUnescape(expected.Point)
-	current, isMounted := t.DescribeMount(point)
-	if expected.FileSystemID == "" {
-		current.FileSystemID = ""
+// IsMounted reports whether the table has expected. An empty FileSystemID matches any. Only the comparison
+// of another one accesses the mount. It calls visit before that, and fails only with an error of visit.
+func (t *Table) IsMounted(expected source.Mount, visit func(Position) error) (bool, error) {
+	point, _ := url.PathUnescape(expected.Point) // No entry has the empty result of an error.
+	entry := t.entryByPoint[point]
+	if entry == nil || entry.fileSystemType != expected.Type || escapePath(entry.root) != expected.Root {
+		return false, nil
+	} else if expected.FileSystemID == "" {
+		return true, nil
 	}
-	return err == nil && isMounted && current == expected
+	if _, isCached := t.fileSystemIDs.Load(point); !isCached {
+		if err := visit(t.locatePath(point)); err != nil {
+			return false, err
+		}
+	}
+	current, _ := t.DescribeMount(point)
+	return current == expected, nil
 }
 
 // escapePath makes a path valid UTF-8.

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -64,14 +65,23 @@ func (s inspectedStore) FindMounts(ctx context.Context, name string) (PathMounts
 	})
 }
 
+// CheckMounts counts a blocked call against the mount that blocks it, which need not be on the path of name.
 func (s inspectedStore) CheckMounts(ctx context.Context, name string, expected []source.Mount) error {
-	_, err := runGuarded(ctx, s.guard, name, readTimeoutTicks, func() (struct{}, error) {
+	err := s.guard.runCall(ctx, readTimeoutTicks, func(enterStep stepFunc) error {
 		table := mounts.LoadTable()
-		if slices.ContainsFunc(expected, func(mount source.Mount) bool { return !table.IsMounted(mount) }) {
-			return struct{}{}, problem.Errorf(problem.SourceUnavailable, "the file system that held %q is not mounted", name)
+		for _, mount := range expected {
+			isMounted, err := table.IsMounted(mount, func(position mounts.Position) error {
+				return enterStep(callStep{position, stepOperation})
+			})
+			if !isMounted {
+				return cmp.Or(err, problem.Errorf(problem.SourceUnavailable, "the file system that held %q is not mounted", name))
+			}
 		}
-		return struct{}{}, nil
+		return nil
 	})
+	if errors.Is(err, errHung) {
+		return problem.Errorf(problem.SourceUnavailable, "check the mounts of %q: %w", name, err)
+	}
 	return err
 }
 
