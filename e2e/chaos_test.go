@@ -67,6 +67,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-worker":      {arguments: pausedWorkerArguments},
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
 		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
+		"hung-source":        {arguments: "--scenario hung-source --seed 3 --workers 3 --load 0.4"},
 		"cold-moves": {
 			arguments:     "--scenario cold-moves --seed 3 --load 0.6 --patch commit-hook",
 			counters:      []string{"playhead_store_cold_read_bytes_total"},

@@ -122,6 +122,7 @@ func TestLostSegmentKeyIsReportedAndPurged(t *testing.T) {
 	require.NoError(t, cluster.Stop())
 
 	cluster = startClusterIn(t, dataDirectory, append(archive.getUpArguments(), "--segment-keys", newFile)...)
+	waitForFault(t, cluster, "purge --segment-key "+lostID, true)
 	require.Equal(t, http.StatusOK, getStatus("later.age"))
 	require.Equal(t, http.StatusUnprocessableEntity, getStatus("sealed.mp4.age"))
 	require.Contains(t, runFailingProgram(t, "verify", "--data-dir", dataDirectory), "--segment-key "+lostID+"`:\nsealed.mp4.age")
@@ -130,6 +131,7 @@ func TestLostSegmentKeyIsReportedAndPurged(t *testing.T) {
 	require.NotContains(t, purged, "later.age")
 	runProgram(t, playheadPath, "verify", "--data-dir", dataDirectory)
 	require.Equal(t, http.StatusOK, getStatus("sealed.mp4.age"))
+	waitForFault(t, cluster, lostID, false)
 }
 
 func TestRekeyKeepsOtherRecipientsAndTheFileMode(t *testing.T) {

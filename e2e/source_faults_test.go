@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/source/s3test"
 )
 
@@ -146,4 +147,39 @@ func TestObjectIsSlowMissingAndReplacedDuringPlayback(t *testing.T) {
 	playback.requireBrightness(0, playback.fetchSegment(12, http.StatusBadGateway))
 
 	checkSourceFaults(playback, isUnreachable.Store, func(video []byte) { object.Store(&video) })
+}
+
+// waitForFault waits until status has a fault that contains text or, unless isExpected, until it has none.
+func waitForFault(t *testing.T, cluster *localcluster.Cluster, text string, isExpected bool) {
+	t.Helper()
+	containsText := func(fault client.Fault) bool { return strings.Contains(fault.Detail, text) }
+	require.Eventually(t, func() bool {
+		status, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetStatus(t.Context())
+		return err == nil && slices.ContainsFunc(status.Faults, containsText) == isExpected
+	}, startTimeout, serverPollInterval, "status has a fault with %q: expected %t", text, isExpected)
+}
+
+func TestStatusNamesAnObjectWhoseReadsStallOnAWorker(t *testing.T) {
+	var isStalled atomic.Bool
+	video := createSolidVideo(t, "black")
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Query().Has("list-type"):
+			_, _ = fmt.Fprint(writer, "<ListBucketResult/>")
+		case !strings.HasSuffix(request.URL.Path, solidTitle):
+			writer.WriteHeader(http.StatusNotFound)
+		case isStalled.Load() && request.Method == http.MethodGet:
+			<-request.Context().Done()
+		default:
+			writer.Header().Set("ETag", `"1"`)
+			http.ServeContent(writer, request, solidTitle, time.Unix(1e9, 0), bytes.NewReader(video))
+		}
+	}))
+	t.Cleanup(server.Close)
+	s3test.SetEnvironment(t, server.URL)
+	cluster := startCluster(t, s3test.Location, "--workers", "1", "--worker-slots", "1")
+	playback := startSolidPlayback(t, cluster.Gateways[0])
+	isStalled.Store(true)
+	sendRequest(t, http.MethodGet, playback.gatewayURL+playback.title.Renditions[0].FormatSegmentURL(25), nil)
+	waitForFault(t, cluster, `worker-0: the source does not answer reads of "solid.mov"`, true)
 }

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +20,8 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // statusRefreshTime is the time after which a request makes a gateway ask the source again.
@@ -53,15 +58,29 @@ func (n *mountNamespace) runScript(script string) {
 	runProgram(n.T, "sh", "-c", n.enterCommand+` sh -ec 'cd "$0"; eval "$1"' "$0" "$1"`, n.directory, script)
 }
 
-func (n *mountNamespace) restartCluster() {
+// startScript is runScript, but keeps the descriptors of the script open until the test ends.
+func (n *mountNamespace) startScript(script string) {
+	command := exec.CommandContext(n.Context(), "sh", "-c",
+		"exec "+n.enterCommand+` sh -ec 'cd "$0"; eval "$1"; echo; exec sleep 3600' "$0" "$1"`, n.directory, script)
+	output, err := command.StdoutPipe()
+	require.NoError(n, err)
+	require.NoError(n, command.Start())
+	n.Cleanup(func() { _ = command.Wait() })
+	_, err = bufio.NewReader(output).ReadString('\n')
+	require.NoError(n, err, script)
+}
+
+func (n *mountNamespace) restartCluster(upArguments ...string) {
 	if n.cluster != nil {
 		require.NoError(n, n.cluster.Stop())
 	}
 	ctx, cancel := context.WithTimeout(n.Context(), startTimeout)
 	defer cancel()
+	arguments := []string{filepath.Join(n.directory, "archive"), "--workers=1", "--worker-slots=1", "--restart=false"}
 	cluster, err := localcluster.Start(ctx, filepath.Join(n.directory, "playhead"), filepath.Join(n.directory, "data"),
-		filepath.Join(n.directory, "archive"), "--workers", "1", "--worker-slots", "1")
+		append(arguments, upArguments...)...)
 	require.NoError(n, err)
+	cluster.StartPrefix = strings.Fields(n.enterCommand)
 	n.cluster = cluster
 	n.Cleanup(func() { _ = cluster.Stop() })
 }
@@ -134,22 +153,111 @@ func TestDiskOfAFormerHostNameHidesNoDeletion(t *testing.T) {
 	n.requireStatuses(paths, http.StatusNotFound, "deleted")
 }
 
+// restartWithoutQuorum restarts the gateway beside a store that serves reads and cannot commit. It calls changeSource meanwhile.
+func restartWithoutQuorum(t *testing.T, cluster *localcluster.Cluster, changeSource func()) {
+	for _, name := range append([]string{"gateway-0"}, storeNames...) {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	changeSource()
+	for _, name := range append([]string{"gateway-0"}, storeNames[:2]...) {
+		_, err := cluster.StartNode(name)
+		require.NoError(t, err)
+	}
+}
+
+func waitForNotFound(t *testing.T, url string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		response, err := http.Head(url)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusNotFound
+	}, changeTimeout, serverPollInterval, "HEAD %s: expected status 404", url)
+}
+
 func TestDeletionShowsWhileTheStoreCannotCommit(t *testing.T) {
 	t.Parallel()
 	source := createFilmSource(t, 4*time.Second)
 	require.NoError(t, os.WriteFile(filepath.Join(source, "README"), nil, 0o600))
 	cluster := startCluster(t, source, "--restart=false", "--worker-slots=1")
 	path, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
-	for _, name := range append([]string{"gateway-0"}, storeNames...) {
-		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	restartWithoutQuorum(t, cluster, func() { require.NoError(t, os.Remove(filepath.Join(source, "film.mp4"))) })
+	waitForNotFound(t, cluster.Gateways[0]+path)
+}
+
+// playTitlesOfTwoDisks returns the paths of a ready segment of archive/first/film.mp4, and of one of archive/second/film.mp4.
+func (n *mountNamespace) playTitlesOfTwoDisks(upArguments ...string) (paths []string) {
+	n.runScript(`for name in first second; do
+		mkdir -p $name archive/$name; cp -p film.mp4 $name; touch $name/README; mount --bind $name archive/$name; done`)
+	n.restartCluster(upArguments...)
+	for _, id := range []string{"first~2Ffilm.mp4", "second~2Ffilm.mp4"} {
+		n.requireStatuses([]string{"/v1/titles/" + id}, http.StatusOK, "mounted")
+		title, err := (&client.Client{BaseURL: n.cluster.Gateways[0]}).GetTitle(n.Context(), id)
+		require.NoError(n, err)
+		paths = append(paths, title.Renditions[0].FormatSegmentURL(0))
+		n.waitForMountRecords(n.cluster.Gateways[0], id, 1)
 	}
-	require.NoError(t, os.Remove(filepath.Join(source, "film.mp4")))
-	for _, name := range append([]string{"gateway-0"}, storeNames[:2]...) {
-		_, err := cluster.StartNode(name)
-		require.NoError(t, err)
+	n.requireStatuses(paths, http.StatusOK, "mounted")
+	return paths
+}
+
+// waitForMountRecords requests title id until the store has recordCount records of its mounts.
+func (n *mountNamespace) waitForMountRecords(gatewayURL, id string, recordCount int) {
+	config := storeclient.Config{Logger: slog.New(slog.DiscardHandler)}
+	for _, name := range storeNames {
+		node, err := n.cluster.FindNode(name)
+		require.NoError(n, err)
+		config.Addresses = append(config.Addresses, node.Address)
 	}
+	store, err := storeclient.New(config)
+	require.NoError(n, err)
+	defer store.Close()
+	require.Eventually(n, func() bool {
+		sendRequest(n, http.MethodGet, gatewayURL+"/v1/titles/"+id, nil)
+		entries, _ := store.ListEntries(n.Context(), id)
+		entries = slices.DeleteFunc(entries, func(entry model.Entry) bool { return entry.Key.Track != segment.TrackMounts })
+		return len(entries) >= recordCount
+	}, startTimeout, serverPollInterval)
+}
+
+func TestHungDiskIsReportedAndHidesNoDeletionOnAnother(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "-r", "sh", "-c", ": <>/dev/fuse").Run(); err != nil {
+		skipOutsideCI(t, "the test needs /dev/fuse: %v", err)
+	}
+	n := newMountNamespace(t)
+	paths := n.playTitlesOfTwoDisks()
+	// Nothing reads the FUSE device, so every call blocks until this process ends.
+	n.startScript(`exec 3<>/dev/fuse; mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung archive/second`)
+	n.runScript("rm first/film.mp4")
+	waitForNotFound(t, n.cluster.Gateways[0]+paths[0])
 	require.Eventually(t, func() bool {
-		response, err := http.Head(cluster.Gateways[0] + path)
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusNotFound
-	}, changeTimeout, serverPollInterval)
+		status, err := (&client.Client{BaseURL: n.cluster.Gateways[0]}).GetStatus(t.Context())
+		return sendRequest(t, http.MethodGet, n.cluster.Gateways[0]+paths[1], nil).Status == http.StatusOK && err == nil &&
+			strings.Contains(fmt.Sprint(status.Faults), `gateway-0: the source does not answer reads of "second/film.mp4"`)
+	}, startTimeout, serverPollInterval)
+}
+
+func TestDeletionFromAReplacedDiskShowsWhileTheStoreCannotCommit(t *testing.T) {
+	t.Parallel()
+	n := newMountNamespace(t)
+	paths := n.playTitlesOfTwoDisks()
+	n.runScript("cp -a first replacement; umount -l archive/first; mount --bind replacement archive/first")
+	n.restartCluster()
+	n.waitForMountRecords(n.cluster.Gateways[0], "first~2Ffilm.mp4", 2)
+	// A later commit makes the nodes sync a commit index that covers the record.
+	n.runScript("cp film.mp4 archive")
+	n.requireStatuses([]string{"/v1/titles/film.mp4"}, http.StatusOK, "added")
+	restartWithoutQuorum(t, n.cluster, func() { n.runScript("rm replacement/film.mp4; umount -l archive/second") })
+	waitForNotFound(t, n.cluster.Gateways[0]+paths[0])
+	n.runScript("touch archive/second/README")
+	n.requireStatuses([]string{paths[1], paths[1]}, http.StatusOK, "unmounted")
+}
+
+func TestDeletionShowsOnAGatewayThatSawOnlyTheReplacedDisk(t *testing.T) {
+	t.Parallel()
+	n := newMountNamespace(t)
+	paths := n.playTitlesOfTwoDisks("--gateways", "2")
+	n.runScript("cp -a first replacement; umount -l archive/first; mount --bind replacement archive/first")
+	n.waitForMountRecords(n.cluster.Gateways[1], "first~2Ffilm.mp4", 2)
+	n.runScript("rm replacement/film.mp4")
+	waitForNotFound(t, n.cluster.Gateways[0]+paths[0])
 }

@@ -144,6 +144,7 @@ func EncodeReport(report claim.Report) *Report {
 		PushCount: uint32(report.PushCount), RequestCount: uint32(report.RequestCount), IsHeartbeat: report.IsHeartbeat,
 		BackgroundSchedulerCount: uint32(report.BackgroundSchedulerCount), RemuxShare: float32(report.RemuxShare),
 		RemuxFault:      report.RemuxFault,
+		SourceStall:     report.SourceStall,
 		InputBoundCount: uint32(report.InputBoundCount),
 		SlotSlacksUs:    make([]int64, len(report.Slots)),
 	}
@@ -181,6 +182,7 @@ func (x *Report) Decode() (report claim.Report, err error) {
 		PushCount: int(x.GetPushCount()), RequestCount: int(x.GetRequestCount()), IsHeartbeat: x.GetIsHeartbeat(),
 		BackgroundSchedulerCount: int(x.GetBackgroundSchedulerCount()), RemuxShare: float64(x.GetRemuxShare()),
 		RemuxFault:      x.GetRemuxFault(),
+		SourceStall:     x.GetSourceStall(),
 		InputBoundCount: int(x.GetInputBoundCount()),
 		Slots:           make(claim.Slots, len(x.GetSlotSlacksUs())), Outcomes: make([]claim.Outcome, len(x.GetOutcomes())),
 	}

@@ -745,6 +745,7 @@ type Report struct {
 	RemuxShare      float32    `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
 	InputBoundCount uint32     `protobuf:"varint,15,opt,name=input_bound_count,json=inputBoundCount,proto3" json:"input_bound_count,omitempty"`
 	RemuxFault      string     `protobuf:"bytes,16,opt,name=remux_fault,json=remuxFault,proto3" json:"remux_fault,omitempty"`
+	SourceStall     string     `protobuf:"bytes,17,opt,name=source_stall,json=sourceStall,proto3" json:"source_stall,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -856,6 +857,13 @@ func (x *Report) GetRemuxFault() string {
 	return ""
 }
 
+func (x *Report) GetSourceStall() string {
+	if x != nil {
+		return x.SourceStall
+	}
+	return ""
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
@@ -942,7 +950,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\x88\x04\n" +
+	"\x10\v\"\xab\x04\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -957,7 +965,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"remuxShare\x12*\n" +
 	"\x11input_bound_count\x18\x0f \x01(\rR\x0finputBoundCount\x12\x1f\n" +
 	"\vremux_fault\x18\x10 \x01(\tR\n" +
-	"remuxFaultJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
+	"remuxFault\x12!\n" +
+	"\fsource_stall\x18\x11 \x01(\tR\vsourceStallJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 

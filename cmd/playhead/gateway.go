@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/gateway"
+	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 )
@@ -17,7 +18,7 @@ const (
 
 func newGatewayCommand() *cobra.Command {
 	var content contentFlags
-	var config gateway.Config
+	config := gateway.Config{Monitor: &health.Monitor{}}
 	command := &cobra.Command{
 		Use: "gateway", Short: "Run a node that serves playlists, segments and the demand API", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,7 +37,7 @@ func newGatewayCommand() *cobra.Command {
 				if content.segmentKeys != nil {
 					config.Unsealer, config.Sealer = content.segmentKeys, content.segmentKeys
 				}
-				return content.runDuringKeyCheck(ctx, config.Store, func(ctx context.Context) error {
+				return content.runDuringKeyCheck(ctx, config.Store, config.Monitor.SetLostKeys, func(ctx context.Context) error {
 					return gateway.Run(ctx, self, config)
 				})
 			})

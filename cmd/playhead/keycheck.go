@@ -15,10 +15,18 @@ import (
 )
 
 // runDuringKeyCheck calls runRole at once, and cancels it if the segment keys are
-// wrong. A gateway seals nothing, so it need not wait for the store.
-func (f *contentFlags) runDuringKeyCheck(ctx context.Context, store keycheck.Store, runRole func(context.Context) error) error {
+// wrong. A gateway seals nothing, so it need not wait for the store. reportLostKeys is that of keycheck.WatchLostKeys.
+func (f *contentFlags) runDuringKeyCheck(
+	ctx context.Context, store keycheck.Store, reportLostKeys func(keyIDs []string), runRole func(context.Context) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.checkSegmentKeys(ctx, store) })
+	group.Go(func() error {
+		err := f.checkSegmentKeys(ctx, store)
+		if err == nil && f.segmentKeys != nil {
+			go keycheck.WatchLostKeys(ctx, store, reportLostKeys)
+		}
+		return err
+	})
 	group.Go(func() error { return runRole(ctx) })
 	return group.Wait()
 }

@@ -92,7 +92,16 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 		command.PrintErrf("Skipped %s whose name the store has not recorded.\n",
 			english.Plural(selection.possiblyPinnedCount, "title version", ""))
 	}
-	return o.purgeSelection(command, store, &selection)
+	err = o.purgeSelection(command, store, &selection)
+	if err != nil || o.segmentKeyID == "" || o.isDryRun || len(ids) > 0 || o.unwatchedFor > 0 || o.selectsUnreadable {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), keyLogTimeout)
+	defer cancel()
+	if err := keycheck.RecordPurge(ctx, store, strings.ToLower(o.segmentKeyID)); err != nil {
+		command.PrintErrf("The purge is complete, but could not be recorded, so status can still report the key: %v\n", err)
+	}
+	return nil
 }
 
 func (o *purgeOptions) purgeSelection(command *cobra.Command, store *admin.Client, selection *titleSelection) error {

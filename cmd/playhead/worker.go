@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/profile"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/slicerpc"
 	"github.com/dimora/playhead/internal/store/transport"
@@ -158,6 +159,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
+		stalls, _ := catalog.(source.StallReporter)
 		return worker.Run(ctx, self, worker.Config{
 			Schedulers: o.schedulers, Slots: o.slots, Cores: o.cores, Settings: o.encoder, Executor: urgency,
 			IsStoreReachable: func() bool {
@@ -165,7 +167,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 					return member.GetReachableState() != nil
 				})
 			},
-			Listener: listener, Remuxer: tasks, IsBusy: urgency.IsBusy, Peers: peers,
+			Listener: listener, Remuxer: tasks, IsBusy: urgency.IsBusy, Peers: peers, Stalls: stalls,
 			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
 		})
 	})

@@ -145,6 +145,8 @@ type Report struct {
 	RemuxShare float64
 	// RemuxFault, if set, is a new failure of the worker at a remux that another worker has then done.
 	RemuxFault string
+	// SourceStall is the result of source.StallReporter.DescribeStall.
+	SourceStall string
 	// BackgroundSchedulerCount is the number of schedulers that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundSchedulerCount int

@@ -47,6 +47,8 @@ type Config struct {
 	Schedulers []string
 	Store      *storeclient.Client
 	Catalog    source.Catalog
+	// Monitor, if set, lets the caller add faults.
+	Monitor *health.Monitor
 	// Unsealer opens what workers send of encrypted titles. It is nil without segment keys.
 	Unsealer workerclient.Unsealer
 	// Profile is the encoding profile of the cluster's workers.
@@ -109,7 +111,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
 	contacts := startContacts(componentContext, &components, config.Store, router, group)
-	monitor, forecast := &health.Monitor{}, &health.DiskForecast{}
+	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
 	go monitor.WatchSource(componentContext, config.Catalog)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
 	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })

@@ -24,6 +24,8 @@ type Cluster struct {
 	DataDirectory string
 	// Gateways holds the base URL of each gateway.
 	Gateways []string
+	// StartPrefix precedes the command line of each node that StartNode starts.
+	StartPrefix []string
 
 	launcher *process
 
@@ -155,7 +157,7 @@ func (c *Cluster) StartNode(name string, extraArguments ...string) (launcher.Nod
 	if err != nil {
 		return node, err
 	}
-	started, err := startProcess(append(node.Argv, extraArguments...), node.LogFile)
+	started, err := startProcess(slices.Concat(c.StartPrefix, node.Argv, extraArguments), node.LogFile)
 	if err != nil {
 		return node, err
 	}

@@ -41,6 +41,12 @@ type DirectoryInspector interface {
 	CheckDirectory(ctx context.Context, directory string) error
 }
 
+// StallReporter is a Catalog that notes the reads that its source does not answer.
+type StallReporter interface {
+	// DescribeStall names an object whose read is stalled, or has recently failed after that, or returns "". It does not block.
+	DescribeStall() string
+}
+
 // Mount describes a mounted file system by what a reboot does not change. Its paths are percent-encoded.
 type Mount struct {
 	Point string `json:"point"`

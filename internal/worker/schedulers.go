@@ -69,6 +69,9 @@ func (w *worker) SendReport(scheduler int, report claim.Report) {
 	if report.Registration != nil {
 		report.Registration.Address = w.address
 	}
+	if w.stalls != nil {
+		report.SourceStall = w.stalls.DescribeStall()
+	}
 	report.RemuxShare = w.remuxShare
 	report.RemuxFault, w.remuxFaults[scheduler] = w.remuxFaults[scheduler], ""
 	w.outboxes[scheduler].Enqueue(report)

@@ -21,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/rpc/stream"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/worker/executor"
 	"github.com/dimora/playhead/internal/worker/parts"
 	"github.com/dimora/playhead/internal/worker/slots"
@@ -50,6 +51,8 @@ type Config struct {
 	Executor Executor
 	// IsStoreReachable, if set, must not block.
 	IsStoreReachable func() bool
+	// Stalls, if set, is reported to the schedulers.
+	Stalls source.StallReporter
 	// Listener, if set, accepts gateways for Remuxer, and other workers. Run closes it.
 	Listener net.Listener
 	Remuxer  Remuxer
@@ -80,6 +83,7 @@ type worker struct {
 	goroutines sync.WaitGroup
 	isDraining atomic.Bool
 	peers      peerList
+	stalls     source.StallReporter
 
 	mutex      sync.Mutex
 	manager    *slots.Manager
@@ -131,6 +135,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
 		remuxFaults: make([]string, len(config.Schedulers)),
 		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
+		stalls:      config.Stalls,
 		peers:       peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{

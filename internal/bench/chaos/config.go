@@ -83,7 +83,7 @@ func (c *Config) applyDefaults() error {
 			c.Duration += planned.delay + planned.faults[0].duration + time.Second
 		}
 	}
-	if chosen.drawsEncoder && c.Seed%ffmpegSeedPeriod == 0 {
+	if chosen.hasSourceDisk || chosen.drawsEncoder && c.Seed%ffmpegSeedPeriod == 0 {
 		c.Encoder.Name = cmp.Or(c.Encoder.Name, profile.NameFFmpeg)
 	}
 	if chosen.drawsEncoder {
@@ -116,7 +116,10 @@ func (c *Config) validate() error {
 	}
 	switch required := c.getScenario().requiredPatch; {
 	case c.Encoder.Name != profile.NameFake && (!c.usesFFmpeg() || !c.getScenario().drawsEncoder):
-		return fmt.Errorf("--encoder is %q, expected fake, or ffmpeg in a random scenario or split-workers", c.Encoder.Name)
+		return fmt.Errorf("--encoder is %q, expected fake, or ffmpeg in a random scenario, split-workers or hung-source",
+			c.Encoder.Name)
+	case c.getScenario().hasSourceDisk && !c.usesFFmpeg():
+		return fmt.Errorf("--encoder is %q, expected ffmpeg in scenario %s", c.Encoder.Name, c.Scenario)
 	case c.StoreCount < minStoreCount || c.StoreCount > maxStoreCount:
 		return fmt.Errorf("--stores is %d, expected %d to %d", c.StoreCount, minStoreCount, maxStoreCount)
 	case c.WorkerCount < 2 || c.WorkerCount > maxWorkerCount:

@@ -65,6 +65,7 @@ var faultKinds = map[string]faultKind{
 	"stalled-disk":        {inject: stallDisks, role: launcher.RoleStore},
 	"stalled-reads":       {inject: stallReads, role: launcher.RoleStore, isScripted: true},
 	"cut-link-to-leader":  {inject: cutLinkToLeader, role: launcher.RoleStore, isScripted: true},
+	"hung-source":         {inject: hangSourceDisk, isScripted: true},
 	"new-address":         {inject: replaceAtNewAddress, isScripted: true, isDestructive: true, endsProcess: true},
 	"growth":              withOperator(addAllSpares),
 	"add":                 withOperator(addSomeSpares),

@@ -43,6 +43,8 @@ type run struct {
 	// titles is nil with the fake encoder, and backup until the operator has made one.
 	titles *calibration.Catalog
 	backup *backup
+	// sourceDisk is zero unless the scenario has one.
+	sourceDisk sourceDisk
 }
 
 func executeRun(ctx context.Context, config Config, recorded *history.Writer) error {
@@ -86,7 +88,10 @@ func (r *run) setUpCluster(ctx context.Context, frames *frameChecker) (err error
 	for _, gateway := range r.gateways.ListClients() {
 		gateway.HTTPClient.Transport = recordingTransport{Transport: gateway.HTTPClient.Transport, frames: frames}
 	}
-	return r.fetchInitSegments(ctx)
+	if err := r.fetchInitSegments(ctx); err != nil || !r.config.getScenario().hasSourceDisk {
+		return err
+	}
+	return r.mountSourceDisk(ctx)
 }
 
 func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {

@@ -37,6 +37,8 @@ type scenario struct {
 	// extendsLoad adds viewers after the duration, until the mandatory rounds are complete.
 	extendsLoad                  bool
 	needsColdTier, fillsColdTier bool
+	// hasSourceDisk mounts a sourceDisk, and needs ffmpeg.
+	hasSourceDisk bool
 }
 
 var scenarios = map[string]scenario{
@@ -67,6 +69,7 @@ var scenarios = map[string]scenario{
 		planRounds: planStoreStalls, duration: 40 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
 	"partial-faults":     {planRounds: planPartialFaults, storeCount: 3, waitsForRepair: true},
+	"hung-source":        {planRounds: planHungSource, drawsEncoder: true, hasSourceDisk: true},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
 	"purge":              {planRounds: planPurge, duration: 10 * time.Second},
 	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
@@ -166,6 +169,11 @@ func planPartialFaults(Config, *rand.Rand) (rounds []round) {
 		rounds = append(rounds, round{delay: roundDelay, faults: []fault{planned}})
 	}
 	return rounds
+}
+
+// planHungSource counts as a fault of one worker, so P4 applies to all titles in the history.
+func planHungSource(Config, *rand.Rand) []round {
+	return []round{newRound("hung-source", launcher.RoleWorker, partialFaultDuration, 0)}
 }
 
 func planPowerLoss(config Config, _ *rand.Rand) []round {

@@ -101,7 +101,7 @@ func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys
 		for name, records := range recordsByLog {
 			log := recordLog{store: store, name: name}
 			for _, own := range records {
-				if err := log.synchronize(ctx, own, func(record) error { return nil }); err != nil {
+				if err := log.synchronize(ctx, own, acceptRecord); err != nil {
 					return err
 				}
 			}

@@ -140,3 +140,28 @@ func TestActiveKeyIsRecordedAgainAfterARestore(t *testing.T) {
 			log.isRecorded(record{KeyID: used.GetActiveID()})
 	}, time.Minute, time.Millisecond)
 }
+
+func TestLostKeyIsReportedUnlessItsSegmentsWerePurged(t *testing.T) {
+	oldKey, newKey := keyring.GenerateKey(), keyring.GenerateKey()
+	oldKeys, err := keyring.Load(writeKeyFile(t, oldKey))
+	require.NoError(t, err)
+	newKeys, err := keyring.Load(writeKeyFile(t, newKey, "lost "+oldKeys.GetActiveID()))
+	require.NoError(t, err)
+	for steps, expectedCount := range map[string]int{
+		"use lose": 1, "use purge lose": 0, "use lose purge": 0, "use lose purge lose": 0, "use purge use lose": 1,
+	} {
+		store := &memoryStore{}
+		ctx, cancel := context.WithCancel(t.Context())
+		for step := range strings.FieldsSeq(steps) {
+			if keys := map[string]*keyring.Keyring{"use": oldKeys, "lose": newKeys}[step]; keys != nil {
+				require.NoError(t, CheckSegmentKeys(ctx, store, keys))
+			} else {
+				require.NoError(t, RecordPurge(ctx, store, oldKeys.GetActiveID()))
+			}
+		}
+		WatchLostKeys(ctx, store, func(keyIDs []string) {
+			cancel()
+			require.Len(t, keyIDs, expectedCount, steps)
+		})
+	}
+}

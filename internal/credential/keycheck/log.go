@@ -44,6 +44,10 @@ type record struct {
 	TitleID string `json:"title_id,omitempty"`
 	// IsLost is used only in the log of lost keys, where the last record of a key counts.
 	IsLost bool `json:"lost,omitempty"`
+	// IsPurged means that all segments under the key were purged, and NeedsPurge that it was declared lost without that.
+	// Earlier releases set neither.
+	IsPurged   bool `json:"purged,omitempty"`
+	NeedsPurge bool `json:"needs_purge,omitempty"`
 }
 
 // recordLog is an append-only list in consecutive write-once objects.
@@ -99,7 +103,7 @@ func (l *recordLog) readAndAppend(ctx context.Context, own record, check func(re
 func (l *recordLog) isRecorded(own record) bool {
 	for _, seen := range slices.Backward(l.records) {
 		if seen.KeyID == own.KeyID {
-			return seen.IsLost == own.IsLost
+			return seen.IsLost == own.IsLost && seen.IsPurged == own.IsPurged
 		}
 	}
 	return false

@@ -2,29 +2,81 @@ package keycheck
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/dimora/playhead/internal/credential/keyring"
+	"github.com/dimora/playhead/internal/wait"
 )
 
-const lostKeyLogName = "lost-segment-keys"
+const (
+	lostKeyLogName      = "lost-segment-keys"
+	lostKeyPollInterval = time.Second
+)
+
+// readLastRecords reads the new records of the log, and returns the last one of each key ID.
+func (l *recordLog) readLastRecords(ctx context.Context) (map[string]record, error) {
+	err := l.synchronize(ctx, record{}, acceptRecord)
+	lastRecords := map[string]record{}
+	for _, seen := range l.records {
+		lastRecords[seen.KeyID] = seen
+	}
+	return lastRecords, err
+}
+
+func acceptRecord(record) error { return nil }
 
 // ReadLostKeys reports for each segment key ID whether the last node to start declared it lost.
 func ReadLostKeys(ctx context.Context, store Store) (map[string]bool, error) {
 	log, isLost := recordLog{store: store, name: lostKeyLogName}, map[string]bool{}
-	return isLost, log.synchronize(ctx, record{}, func(seen record) error {
-		isLost[seen.KeyID] = seen.IsLost
-		return nil
-	})
+	lastRecords, err := log.readLastRecords(ctx)
+	for id, last := range lastRecords {
+		isLost[id] = last.IsLost
+	}
+	return isLost, err
 }
 
 // recordLostKeys records the keys that have been declared lost, and those that have been found again.
 func recordLostKeys(ctx context.Context, store Store, keys *keyring.Keyring) error {
-	wasLost, err := ReadLostKeys(ctx, store)
 	log := recordLog{store: store, name: lostKeyLogName}
+	lastRecords, err := log.readLastRecords(ctx)
 	for id, isLost := range keys.GetLostByID() {
-		if err == nil && isLost != wasLost[id] {
-			err = log.synchronize(ctx, record{KeyID: id, IsLost: isLost}, func(record) error { return nil })
+		last := lastRecords[id]
+		isPurged := last.IsPurged && id != keys.GetActiveID()
+		if err == nil && (isLost != last.IsLost || isPurged != last.IsPurged) {
+			own := record{KeyID: id, IsLost: isLost, IsPurged: isPurged, NeedsPurge: isLost && !isPurged}
+			err = log.synchronize(ctx, own, acceptRecord)
 		}
 	}
 	return err
+}
+
+// RecordPurge records that all segments under the segment key keyID have been purged.
+func RecordPurge(ctx context.Context, store Store, keyID string) error {
+	log := recordLog{store: store, name: lostKeyLogName}
+	lastRecords, err := log.readLastRecords(ctx)
+	if err != nil {
+		return err
+	}
+	return log.synchronize(ctx, record{KeyID: keyID, IsLost: lastRecords[keyID].IsLost, IsPurged: true}, acceptRecord)
+}
+
+// WatchLostKeys passes to report the sorted IDs of the keys that were declared lost without a purge of their
+// segments, until ctx is done. While there is none, it reads the store again only after a restore.
+func WatchLostKeys(ctx context.Context, store Store, report func(keyIDs []string)) {
+	var keyIDs []string
+	for readEpoch, hasRead := uint64(0), false; ctx.Err() == nil; _ = wait.Sleep(ctx, lostKeyPollInterval) {
+		if hasRead && len(keyIDs) == 0 && store.GetEpoch() == readEpoch {
+			continue
+		}
+		readEpoch, hasRead = store.GetEpoch(), true
+		log := recordLog{store: store, name: lostKeyLogName}
+		lastRecords, err := log.readLastRecords(ctx)
+		if err != nil {
+			return // The log has a malformed record, or ctx is done.
+		}
+		keyIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(lastRecords)), func(id string) bool { return !lastRecords[id].NeedsPurge })
+		report(keyIDs)
+	}
 }

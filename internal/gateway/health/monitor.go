@@ -26,6 +26,8 @@ type Monitor struct {
 	RemuxWaits RecentWaits
 
 	mutex       sync.Mutex
+	stalls      source.StallReporter
+	lostKeyIDs  []string
 	sourceErr   error
 	responseErr error
 	respondedAt time.Time
@@ -33,6 +35,9 @@ type Monitor struct {
 
 // WatchSource tests catalog until ctx is done. A hung mount can keep it from returning.
 func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog) {
+	m.mutex.Lock()
+	m.stalls, _ = catalog.(source.StallReporter)
+	m.mutex.Unlock()
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, sourceCheckInterval) {
 		timer := time.AfterFunc(sourceCheckTimeout, func() { m.setSourceError(fmt.Errorf("no answer within %s", sourceCheckTimeout)) })
 		checkContext, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
@@ -66,15 +71,31 @@ func (m *Monitor) RecordServerError(err error) {
 	m.responseErr, m.respondedAt = err, time.Now()
 }
 
+// SetLostKeys sets the IDs of the lost segment keys whose segments have not been purged.
+func (m *Monitor) SetLostKeys(keyIDs []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lostKeyIDs = keyIDs
+}
+
 // DescribeFault returns "" if the gateway has no fault.
 func (m *Monitor) DescribeFault() string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	var stall string
+	if m.stalls != nil {
+		stall = m.stalls.DescribeStall()
+	}
 	switch {
 	case m.sourceErr != nil:
 		return fmt.Sprintf("cannot read the source: %.300v", m.sourceErr)
 	case time.Since(m.respondedAt) < errorRetention:
 		return fmt.Sprintf("answers with %s: %.300v", problem.GetCode(m.responseErr), m.responseErr)
+	case stall != "":
+		return stall
+	case len(m.lostKeyIDs) > 0:
+		return fmt.Sprintf("segment key %[1]s is lost: its titles play again after `playhead purge --segment-key %[1]s`",
+			m.lostKeyIDs[0])
 	default:
 		return ""
 	}

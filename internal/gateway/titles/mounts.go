@@ -141,7 +141,9 @@ func (r *Resolver) checkLoggedMounts(ctx context.Context, name string) ([]source
 
 // findKnownMounts returns the mounts on which a gateway of this host last found title id, if this one has.
 // They replace all records of version, which is zero if their order is unknown.
-func (r *Resolver) findKnownMounts(ctx context.Context, id string) (_ []source.Mount, version segment.TitleVersion, isKnown bool) {
+func (r *Resolver) findKnownMounts(
+	ctx context.Context, id string,
+) (_ []source.Mount, version segment.TitleVersion, isKnown bool) {
 	known, isKnown := r.mounts.byTitle.GetIfPresent(id)
 	if !isKnown {
 		return nil, version, false
@@ -184,7 +186,9 @@ func (r *Resolver) adoptRecordedMounts(ctx context.Context, id string, version s
 		manifest, err := r.GetManifest(ctx, id, version, func() error { return model.ErrNotFound })
 		if err != nil {
 			return false
-		} else if _, isSubtitleVersion := (segment.TitleRef{Revision: manifest.Origin.Revision}).GetSidecarRevision(); isSubtitleVersion {
+		}
+		probed := segment.TitleRef{Revision: manifest.Origin.Revision}
+		if _, isSubtitleVersion := probed.GetSidecarRevision(); isSubtitleVersion {
 			return false
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 func TestPollerBoundsTheBytesOfTitleIDs(t *testing.T) {
@@ -35,4 +38,31 @@ func TestPollerQueuesNoBackgroundLoadBehindOthers(t *testing.T) {
 		time.Sleep(sourceTimeout)
 		require.EqualValues(t, maxSourceCalls+1, callCount.Load())
 	})
+}
+
+// newSaturatedPoller returns a poller whose loads take 1 s, and that has found only the title "known".
+// Loads of missing titles fill its queue for longer than sourceTimeout.
+func newSaturatedPoller(t *testing.T) *poller[bool] {
+	polled := newPoller(t.Context(), func(ctx context.Context, id string, _ bool) (bool, error) {
+		return id == "known" || id == "new", wait.Sleep(ctx, time.Second)
+	})
+	polled.isFound = func(exists bool) bool { return exists }
+	require.True(t, polled.reloadValue(t.Context(), "known", sourceTimeout).value)
+	for number := range 8 * maxSourceCalls {
+		go polled.reloadValue(t.Context(), strconv.Itoa(number), sourceTimeout)
+	}
+	synctest.Wait()
+	return polled
+}
+
+func TestUnknownTitlesDelayNoLoadOfAFoundTitle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, newSaturatedPoller(t).reloadValue(t.Context(), "known", 2*time.Second).err)
+	})
+}
+
+func TestUnknownTitlesDelayNoFirstLoad(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) { symptom = newSaturatedPoller(t).reloadValue(t.Context(), "new", 2*time.Second).err })
+	knownbug.Expect(t, symptom)
 }

@@ -87,6 +87,8 @@ func (p *workerPool) describeWorker(w *worker) client.Node {
 		node.IsHealthy, node.Detail = true, "fails where other workers succeed: "+w.faults.lastErr.Error()
 	case !node.IsHealthy:
 		node.IsRunning, node.Detail = true, client.DetailCannotPublish
+	default:
+		node.Detail = w.sourceStall
 	}
 	return node
 }

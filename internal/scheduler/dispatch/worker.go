@@ -49,6 +49,8 @@ type worker struct {
 	remuxShare float64
 	// inputBoundCount is that of the last report, plus the claims sent since.
 	inputBoundCount int
+	// sourceStall is that of the last report.
+	sourceStall string
 	// silentTicks counts from the last report. In the first idleSilentTicks of them
 	// the worker had no claim, so few heartbeats were due.
 	silentTicks, idleSilentTicks int
@@ -80,7 +82,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, slack := range sender.unreportedPushes {
 		sender.slots.Occupy(slack)
 	}
-	sender.remuxShare, sender.inputBoundCount = report.RemuxShare, report.InputBoundCount
+	sender.remuxShare, sender.inputBoundCount, sender.sourceStall = report.RemuxShare, report.InputBoundCount, report.SourceStall
 	d.pool.rankWorker(sender)
 	d.queue.background.schedulerCount = max(report.BackgroundSchedulerCount, 1)
 	for _, outcome := range report.Outcomes {

@@ -68,6 +68,7 @@ type IdentityUse struct {
 
 // Catalog implements source.Catalog.
 type Catalog struct {
+	source.StallReporter
 	store       objectstore.Store
 	identities  []sealed.Identity
 	blocks      *blockcache.Cache
@@ -116,7 +117,8 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	} else {
 		config.PeerReadShare = 0
 	}
-	counted := &objectstore.CountingStore{Store: store}
+	monitored := &objectstore.MonitoredStore{Store: store}
+	counted := &objectstore.CountingStore{Store: monitored}
 	holder := sealed.NewSliceHolder(counted, config.Peers, identities, cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes))
 	catalog := &Catalog{
 		store: counted, manifests: manifests, identities: identities, identityUses: make(chan IdentityUse, len(identities)),
@@ -126,7 +128,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),
 	}
-	catalog.sourceDirectory = sourceDirectory
+	catalog.StallReporter, catalog.sourceDirectory = monitored, sourceDirectory
 	catalog.manifestDirectory, _ = manifests.(objectstore.DirectoryInspector)
 	metrics := promauto.With(config.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source bytes cached in memory."},

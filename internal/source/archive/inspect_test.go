@@ -100,3 +100,12 @@ func TestFailedReadOfASidecarIsNoChange(t *testing.T) {
 	_, err = catalog.GetSidecarRevision(t.Context(), "film.mp4")
 	requireProblem(t, err, problem.SourceUnavailable, "I/O error")
 }
+
+func TestSidecarsOfAMissingTitleAreNotSearched(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "film.srt"), []byte("text"), 0o600))
+	catalog, err := Open(Config{Location: directory})
+	require.NoError(t, err)
+	_, err = catalog.GetSidecarRevision(t.Context(), "film.mp4")
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+}

@@ -1,0 +1,13 @@
+# Status did not name a stalled source
+
+- **Found by** a model that checked status during source faults.
+- **Symptom:** for 36 s, status said `healthy` while ready segments of a hung disk played, and `overloaded` while S3 stalled the reads of one
+  object. With a viewer of that object's original, it said `healthy` in 9 of 12 reports.
+- **Cause:** a gateway tested only one name in the root of the source, and a worker reported only the encodes that had failed.
+- **Fix:** each node notes the reads that last 5 s plus 1 s for each 2 MiB, or that fail on a hung file system. Status names the node and the
+  object during such a read, and for 15 s after its failure. A disk that nobody reads is not tested.
+- **Cost:** one timer for each read of the source; not measured. A worker's report has a new field, which earlier schedulers ignore.
+- **Test:** `TestStatusNamesAnObjectWhoseReadsStallOnAWorker` and `TestHungDiskIsReportedAndHidesNoDeletionOnAnother` in e2e.
+
+The chaos runs had no fault of the source. The scenario `hung-source` adds one. With `--seed 3 --workers 3 --load 0.4`, 97a6821 had 16 late
+waits of 72 on healthy titles, and a new title did not play within 90 s. This code had none of 126.
