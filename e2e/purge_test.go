@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/database"
@@ -80,6 +81,34 @@ func TestPurgeAfterTheLossOfTwoDisksLetsTitlesPlayAgain(t *testing.T) {
 			runProgram(t, playheadPath, "store", "wait", "--data-dir", directory)
 		})
 	}
+}
+
+// requireNewURL checks that oldPath, a segment of synthetic-1 that the store lacks, answers 410 while the title plays.
+func requireNewURL(t *testing.T, cluster *localcluster.Cluster, oldPath string) {
+	t.Helper()
+	fetchCurrentSegment(t, cluster, "synthetic-1", 0)
+	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+oldPath, nil).Status)
+}
+
+func TestLossOfMostDisksGivesNoURLASecondVersion(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, buildFakeArguments("--restart=false")...)
+	require.NoError(t, cluster.StopNode(t.Context(), "store-2", syscall.SIGKILL))
+	path, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 0)
+	restartStore(t, cluster, func() {
+		for _, name := range storeNames[:2] {
+			require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDirectory, name)))
+		}
+	})
+	waitForStatusText(t, cluster, "purge --unreadable")
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "--unreadable")
+	requireNewURL(t, cluster, path)
+}
+
+func TestSecondStoreGivesNoURLASecondVersion(t *testing.T) {
+	t.Parallel()
+	path, _ := fetchCurrentSegment(t, startCluster(t, buildFakeArguments()...), "synthetic-1", 0)
+	requireNewURL(t, startCluster(t, buildFakeArguments()...), path)
 }
 
 func TestPurgeTakesADirectoryAndRejectsAMistypedName(t *testing.T) {

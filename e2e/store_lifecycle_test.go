@@ -60,6 +60,13 @@ func fetchCurrentSegment(t *testing.T, cluster *localcluster.Cluster, name strin
 	return path, body
 }
 
+func waitForStatusText(t *testing.T, cluster *localcluster.Cluster, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		return strings.Contains(string(sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/status", nil).Body), text)
+	}, startTimeout, serverPollInterval, "the status contains %q", text)
+}
+
 func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 	t.Parallel()
 	arguments, backup := buildFakeArguments("--restart=false"), t.TempDir()
@@ -71,9 +78,7 @@ func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 		replaceStoreDirectories(t, backup, directory)
 		replaceStoreDirectories(t, directory, t.TempDir())
 	})
-	require.Eventually(t, func() bool {
-		return strings.Contains(string(sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/status", nil).Body), "mount their disks")
-	}, startTimeout, serverPollInterval)
+	waitForStatusText(t, cluster, "mount their disks")
 	require.NoError(t, cluster.Stop())
 	requireStartFailure(t, "mount their disks", directory, arguments...)
 	replaceStoreDirectories(t, directory, t.TempDir())

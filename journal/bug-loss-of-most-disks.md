@@ -1,11 +1,22 @@
-# The loss of most disks can give a URL a second version
+# The loss of most disks gave a URL a second version
 
-**Found by:** a review (by a model) of the journal and the documents.
+**Found by** a review (by a model) of the journal and the documents.
 
-**Tried:** Node 3 of 3 was down for 8 of 16 publishes, and then the disks of nodes 1 and 2 were deleted. Nothing committed,
-and all fetches answered 503. After `purge --unreadable`, the 8 segments that node 3 knew answered 410. The other 8 were
-encoded again, and their URLs had other bytes.
+**Symptom.** Node 3 of 3 was down for 8 of 16 publishes, and then the disks of nodes 1 and 2 were deleted. After `purge --unreadable`,
+the 8 segments that node 3 never knew were encoded again, and their URLs had other bytes.
 
-**Result:** Open; no fix was built. It takes the loss of a majority, a survivor that lags, and the operator's command.
-Nothing that remains tells a lost commit from a segment that was never encoded. Excluding second versions would take new URLs
-for every title, which discards all segments that survived, including the cold tier.
+**Cause.** Nothing that remains tells a lost commit from a segment that was never encoded, in any title.
+
+**Fix.** A version includes the store's series, a random number. Accepting the loss ends the series, and the next start of a node draws another.
+
+- The node that accepts the loss appends `EndSeries` in the same write that makes its log count, so no crash lets the store continue without it.
+- Nodes refuse shards of an ended series, and the entry aborts earlier receipts. So running or paused workers add nothing to an old version.
+- Gateways get the series on their watch stream. Old URLs serve what survived, and otherwise answer 410.
+
+**Not chosen.** Keeping a title's old version until a segment is missing would keep more of the cold tier in use. But look-ahead ends nearly
+every such version within seconds of its first play, which stops a stock player.
+
+**Cost.** After such a loss every title is encoded again on demand, also if the survivor was current or the title is in the cold tier. The store's
+format is 7. The chaos checker no longer excuses a second version after this fault, and accepts 410 for missing segments of earlier versions.
+
+**Tests.** `TestLossOfMostDisksGivesNoURLASecondVersion` in e2e, `TestAcceptedLossEndsTheSeries`.

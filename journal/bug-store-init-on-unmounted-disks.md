@@ -1,11 +1,15 @@
-# `store init` on unmounted disks creates a second store
+# `store init` on unmounted disks gave URLs second versions
 
-**Found by:** a review (by a model) of the journal and the documents.
+**Found by** a review (by a model) of the journal and the documents.
 
-**Tried:** Three nodes restarted on empty directories. They committed nothing, and status said to mount the disks. After
-`store init`, the running gateway still answered 503. After all clients were restarted too, 8 of 8 URLs had other bytes. With
-the disks mounted again and a restarted gateway, all had their first bytes.
+**Symptom.** Three nodes restarted on empty directories. After `store init` and a restart of all clients, 8 of 8 URLs had other bytes.
 
-**Result:** Not changed. No confirmed data is lost, and running clients refuse the second store, now [at any
-size](bug-larger-second-store-accepted.md). With every directory empty and every client restarted, no process has anything
-that differs from a new installation, and `init` is the operator's statement that this is one.
+**Cause.** No process can tell this from a new installation, and a version depended only on the source and the profile.
+
+**Fix.** A new store draws a random [series](bug-loss-of-most-disks.md), which is part of each version. The second store answers 410 for the
+first one's URLs, which have their bytes again once the disks are back. Existing stores keep series 0, and their URLs.
+
+**Cost.** Two stores on one source no longer share URLs, so a proxy's cache starts cold with a new store. Two draw the same series with a
+probability of 2^-32.
+
+**Test.** `TestSecondStoreGivesNoURLASecondVersion` in e2e.

@@ -17,7 +17,7 @@ const valuesPerWindow = 3
 func EncodeTitleRef(title segment.TitleRef) *TitleRef {
 	return &TitleRef{
 		TitleHash: title.TitleHash, Version: uint64(title.Version),
-		Id: title.ID, Revision: title.Revision, Generation: title.Generation,
+		Id: title.ID, Revision: title.Revision, Generation: uint64(title.Generation),
 	}
 }
 
@@ -25,7 +25,7 @@ func EncodeTitleRef(title segment.TitleRef) *TitleRef {
 func (x *TitleRef) Decode() segment.TitleRef {
 	return segment.TitleRef{
 		TitleVersion: segment.TitleVersion{TitleHash: x.GetTitleHash(), Version: segment.Version(x.GetVersion())},
-		ID:           x.GetId(), Revision: x.GetRevision(), Generation: x.GetGeneration(),
+		ID:           x.GetId(), Revision: x.GetRevision(), Generation: segment.Generation(x.GetGeneration()),
 	}
 }
 

@@ -28,7 +28,7 @@ type TitleRef struct {
 	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
 	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Revision      string                 `protobuf:"bytes,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	Generation    uint32                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,7 +91,7 @@ func (x *TitleRef) GetRevision() string {
 	return ""
 }
 
-func (x *TitleRef) GetGeneration() uint32 {
+func (x *TitleRef) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
@@ -747,7 +747,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x05 \x01(\rR\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\"\xd4\x03\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +

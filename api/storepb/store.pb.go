@@ -184,6 +184,8 @@ const (
 	Code_GRANTED Code = 6
 	// The shard was not stored, because its key has an entry or is retired.
 	Code_KEY_TAKEN Code = 7
+	// The data was not stored, because Request.series has ended.
+	Code_SERIES_ENDED Code = 8
 )
 
 // Enum value maps for Code.
@@ -197,16 +199,18 @@ var (
 		5: "INVALID",
 		6: "GRANTED",
 		7: "KEY_TAKEN",
+		8: "SERIES_ENDED",
 	}
 	Code_value = map[string]int32{
-		"OK":          0,
-		"NOT_FOUND":   1,
-		"RETIRED":     2,
-		"FULL":        3,
-		"UNAVAILABLE": 4,
-		"INVALID":     5,
-		"GRANTED":     6,
-		"KEY_TAKEN":   7,
+		"OK":           0,
+		"NOT_FOUND":    1,
+		"RETIRED":      2,
+		"FULL":         3,
+		"UNAVAILABLE":  4,
+		"INVALID":      5,
+		"GRANTED":      6,
+		"KEY_TAKEN":    7,
+		"SERIES_ENDED": 8,
 	}
 )
 
@@ -544,7 +548,10 @@ type Request struct {
 	// The digest of the object, followed by its model.Upload.
 	Commit []byte `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The NodeState.process_id that the receiver had before the first shard of commit was written.
-	ProcessId   uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ProcessId uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// With has_series, a write fails once this segment.Series has ended.
+	Series      uint32 `protobuf:"fixed32,19,opt,name=series,proto3" json:"series,omitempty"`
+	HasSeries   bool   `protobuf:"varint,20,opt,name=has_series,json=hasSeries,proto3" json:"has_series,omitempty"`
 	PackedEntry []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
 	// An object below the store's directory in the cold tier. With a final slash, it stands for any object in that directory.
 	ColdName      string `protobuf:"bytes,31,opt,name=cold_name,json=coldName,proto3" json:"cold_name,omitempty"`
@@ -692,6 +699,20 @@ func (x *Request) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *Request) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *Request) GetHasSeries() bool {
+	if x != nil {
+		return x.HasSeries
+	}
+	return false
 }
 
 func (x *Request) GetPackedEntry() []byte {
@@ -1674,7 +1695,9 @@ type WatchResponse struct {
 	// Set once the node has found last_position in its history.
 	Position *Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// The store was restored to a state before last_position.
-	IsRolledBack  bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The store's latest segment.Series.
+	Series        uint32 `protobuf:"fixed32,6,opt,name=series,proto3" json:"series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1742,6 +1765,13 @@ func (x *WatchResponse) GetIsRolledBack() bool {
 		return x.IsRolledBack
 	}
 	return false
+}
+
+func (x *WatchResponse) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
 }
 
 type TitleSnapshot struct {
@@ -1816,7 +1846,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
 	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
 	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\x12/\n" +
-	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xbe\x04\n" +
+	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xf5\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1837,7 +1867,10 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10age_milliseconds\x18\x10 \x01(\x11R\x0fageMilliseconds\x12\x16\n" +
 	"\x06commit\x18\x11 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x12 \x01(\x06R\tprocessId\x12!\n" +
+	"process_id\x18\x12 \x01(\x06R\tprocessId\x12\x16\n" +
+	"\x06series\x18\x13 \x01(\aR\x06series\x12\x1d\n" +
+	"\n" +
+	"has_series\x18\x14 \x01(\bR\thasSeries\x12!\n" +
 	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntry\x12\x1b\n" +
 	"\tcold_name\x18\x1f \x01(\tR\bcoldNameJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xa3\x03\n" +
 	"\bResponse\x12\x0e\n" +
@@ -1943,13 +1976,14 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fWatchRequest\x12E\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1f.playhead.store.v1.SubscriptionR\rsubscriptions\x12/\n" +
 	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\x12@\n" +
-	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\"\xfa\x01\n" +
+	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\"\x92\x02\n" +
 	"\rWatchResponse\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .playhead.store.v1.TitleSnapshotR\tsnapshots\x12#\n" +
 	"\rready_entries\x18\x02 \x03(\fR\freadyEntries\x12%\n" +
 	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\x127\n" +
 	"\bposition\x18\x04 \x01(\v2\x1b.playhead.store.v1.PositionR\bposition\x12$\n" +
-	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"=\n" +
+	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x12\x16\n" +
+	"\x06series\x18\x06 \x01(\aR\x06series\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xd1\x01\n" +
@@ -1979,7 +2013,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"DEFERRABLE\x10\x02\x12\n" +
 	"\n" +
-	"\x06REPAIR\x10\x03*n\n" +
+	"\x06REPAIR\x10\x03*\x80\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\v\n" +
@@ -1988,7 +2022,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x04\x12\v\n" +
 	"\aINVALID\x10\x05\x12\v\n" +
 	"\aGRANTED\x10\x06\x12\r\n" +
-	"\tKEY_TAKEN\x10\a*_\n" +
+	"\tKEY_TAKEN\x10\a\x12\x10\n" +
+	"\fSERIES_ENDED\x10\b*_\n" +
 	"\tDiskLevel\x12\x0f\n" +
 	"\vDISK_NORMAL\x10\x00\x12\x1b\n" +
 	"\x17DISK_REFUSES_BACKGROUND\x10\x01\x12\x15\n" +

@@ -139,7 +139,8 @@ func (o *purgeOptions) acceptLoss(command *cobra.Command, store *admin.Client, i
 			return cmp.Or(err, store.CheckReadiness())
 		}
 	}
-	command.PrintErrln("Most store nodes have lost their data. The store continues with what the others hold.")
+	command.PrintErrln("Most store nodes have lost their data. The store continues with what the others hold, " +
+		"and every title gets new URLs.")
 	return store.AcceptLoss(command.Context())
 }
 

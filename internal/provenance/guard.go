@@ -242,7 +242,7 @@ func (g *Guard) rejectCopy(ctx context.Context, title segment.TitleRef, stamp so
 
 // HasSupersessionCause reports whether an earlier generation of title was superseded with cause, and is not purged.
 func (g *Guard) HasSupersessionCause(ctx context.Context, title segment.TitleRef, cause []byte) (bool, error) {
-	for generation := range title.Generation {
+	for generation := title.Generation.GetSeries().GetFirstGeneration(); generation < title.Generation; generation++ {
 		earlier := segment.NewTitleRef(title.ID, title.Revision, g.config.Profile, generation)
 		marker, err := g.config.Store.Get(ctx, earlier.Key(segment.TrackSuperseded, 0))
 		if err != nil && !errors.Is(err, model.ErrNotFound) && !errors.Is(err, model.ErrRetired) {

@@ -107,13 +107,13 @@ func (m *machine) writeFile(editedOffsets ...int) {
 	require.NoError(m, os.Chtimes(m.path, time.Time{}, time.Unix(1e9, 0)))
 }
 
-func (m *machine) getTitle(generation uint32) segment.TitleRef {
+func (m *machine) getTitle(generation segment.Generation) segment.TitleRef {
 	revision, err := m.guard.config.Catalog.GetRevision(m.Context(), titleName)
 	require.NoError(m, err)
 	return segment.NewTitleRef(titleName, revision, profile, generation)
 }
 
-func (m *machine) readBlock(generation uint32, index int) *File {
+func (m *machine) readBlock(generation segment.Generation, index int) *File {
 	title := m.getTitle(generation)
 	opened, err := m.guard.config.Catalog.Open(m.Context(), titleName, title.Revision)
 	require.NoError(m, err)
@@ -130,7 +130,7 @@ func (m *machine) publishSegment(file *File, index int, provenance []byte) error
 }
 
 // encodeSegment publishes a segment that is made from the block at index.
-func (m *machine) encodeSegment(generation uint32, index int) error {
+func (m *machine) encodeSegment(generation segment.Generation, index int) error {
 	file := m.readBlock(generation, index)
 	provenance, err := file.PreparePublish(m.Context())
 	if err != nil {
@@ -139,7 +139,7 @@ func (m *machine) encodeSegment(generation uint32, index int) error {
 	return m.publishSegment(file, index, provenance)
 }
 
-func (m *machine) requireSuperseded(generation uint32, err error) {
+func (m *machine) requireSuperseded(generation segment.Generation, err error) {
 	m.Helper()
 	require.Equal(m, problem.VersionGone, problem.GetCode(err), err)
 	_, err = m.store.Get(m.Context(), m.getTitle(generation).Key(segment.TrackSuperseded, 0))

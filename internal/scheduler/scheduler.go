@@ -113,9 +113,9 @@ func Run(ctx context.Context, self *node.Node, config Config) error {
 	scheduler.Watcher = config.NewWatcher(func(event model.Event) {
 		if event.Kind == model.EventReset {
 			scheduler.enqueueInput(func(now time.Duration) { scheduler.dispatcher.ResetReadiness(now) })
-			return
+		} else if event.Kind != model.EventSeries {
+			scheduler.enqueueInput(func(now time.Duration) { scheduler.dispatcher.ApplyStoreEvent(now, event) })
 		}
-		scheduler.enqueueInput(func(now time.Duration) { scheduler.dispatcher.ApplyStoreEvent(now, event) })
 	})
 	defer scheduler.Close()
 	defer stopServing()

@@ -17,10 +17,10 @@ const (
 // Origin states what a manifest was probed from. It is zero in the oldest manifests.
 type Origin struct {
 	// Revision and Generation are those of the TitleRef.
-	Revision        string    `json:"revision"`
-	Generation      uint32    `json:"generation,omitempty"`
-	SidecarRevision string    `json:"sidecar_revision,omitempty"`
-	ProbedAt        time.Time `json:"probed_at"`
+	Revision        string     `json:"revision"`
+	Generation      Generation `json:"generation,omitempty"`
+	SidecarRevision string     `json:"sidecar_revision,omitempty"`
+	ProbedAt        time.Time  `json:"probed_at"`
 	// EndChunks is the result of source.ChunkInspector.FindEndChunks, for gateways, which cannot decrypt a chunk manifest.
 	EndChunks []string `json:"end_chunks,omitempty"`
 }

@@ -12,7 +12,7 @@ import (
 const MaxTitleNameBytes = 1024
 
 // Version is a hash of everything that determines a title's segments: the
-// source revision, the encoding profile and the purge generation.
+// source revision, the encoding profile and the generation.
 type Version uint64
 
 func (v Version) String() string { return fmt.Sprintf("%016x", uint64(v)) }
@@ -31,14 +31,13 @@ type TitleRef struct {
 	TitleVersion
 	ID string
 	// Revision is the source's change token, such as an S3 ETag.
-	Revision string
-	// Generation counts the purges of this revision.
-	Generation uint32
+	Revision   string
+	Generation Generation
 }
 
 // NewTitleRef derives the version of a title. profile names the encoder and the
 // revision of its output settings.
-func NewTitleRef(id, revision, profile string, generation uint32) TitleRef {
+func NewTitleRef(id, revision, profile string, generation Generation) TitleRef {
 	version := hashText(fmt.Sprintf("%q %q %q %d", id, revision, profile, generation))
 	return TitleRef{
 		TitleVersion: TitleVersion{TitleHash: HashTitle(id), Version: Version(version)},

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -108,6 +109,38 @@ func TestPurgeOfDestroyedTitlesEndsTheLossOfAMajority(t *testing.T) {
 	require.Empty(t, c.getStatus().Advice)
 	c.requireReadable([]model.Entry{kept})
 	c.requireDurable(1)
+}
+
+func TestAcceptedLossEndsTheSeries(t *testing.T) {
+	c := startCluster(t, 3)
+	publishInSeries := func(series segment.Series, size int) error {
+		content := storeclient.Content{Data: make([]byte, size), Series: &series}
+		_, _, err := c.client.PublishContent(c.ctx, newKey("a", size), content)
+		return err
+	}
+	oldSeries, sizes := c.readSeries(), []int{100, 100_000} // Only the smaller object goes through a coordinator.
+	stopNodes(c.nodes[2])
+	for _, size := range sizes {
+		require.NoError(t, publishInSeries(oldSeries, size))
+	}
+	destroyNodes(c.nodes[:2]...)
+	startNodes(c.nodes...)
+	c.waitForBlocker(storepb.Blocker_MAJORITY_LOST)
+	require.NoError(t, c.client.AcceptLoss(c.ctx))
+	newSeries := c.readSeries()
+	stopNodes(c.nodes...)
+	startNodes(c.nodes...)
+	require.Equal(t, newSeries, c.readSeries())
+	for _, size := range sizes {
+		require.ErrorIs(t, publishInSeries(oldSeries, size), model.ErrSeriesEnded)
+		require.NoError(t, publishInSeries(newSeries, size))
+	}
+}
+
+// readSeries returns the series that a new watcher receives.
+func (c *testCluster) readSeries() segment.Series {
+	_, events := c.startWatcher()
+	return c.receiveEvent(events, model.EventSeries).Series
 }
 
 func TestUnreachableHolderDoesNotMakeATitleDestroyed(t *testing.T) {

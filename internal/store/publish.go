@@ -35,9 +35,11 @@ func (s *server) coordinateUpload(ctx context.Context, key segment.Key, request 
 	if failure := s.checkWrite(request); failure != nil {
 		return failure
 	}
-	written, err := s.writer.NewUpload(upload.Object{
-		Key: key, Upload: model.UploadID(request.Upload), Data: request.Data, Priority: storepb.Priority_STARTED,
-	}).WriteShards(ctx)
+	object := upload.Object{Key: key, Upload: model.UploadID(request.Upload), Data: request.Data, Priority: storepb.Priority_STARTED}
+	if request.HasSeries {
+		object.Series = new(segment.Series(request.Series))
+	}
+	written, err := s.writer.NewUpload(object).WriteShards(ctx)
 	if errors.Is(err, upload.ErrKeyTaken) {
 		return s.lookupEntry(key, storepb.Operation_REFRESH)
 	} else if err != nil {

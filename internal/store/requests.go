@@ -36,6 +36,9 @@ func (s *server) Watch(stream storepb.StoreService_WatchServer) error {
 	if current := s.consensus.GetStatus(); !current.CanRead {
 		return status.Error(codes.Unavailable, current.Reason)
 	}
+	if s.index.GetState().ClusterID == 0 {
+		return status.Error(codes.Unavailable, "the store has not drawn its first series")
+	}
 	return s.hub.Serve(stream)
 }
 
@@ -90,6 +93,8 @@ func (s *server) newEntryResponse(entry model.Entry, err error) *storepb.Respons
 		return &storepb.Response{Code: storepb.Code_NOT_FOUND}
 	case errors.Is(err, model.ErrRetired):
 		return &storepb.Response{Code: storepb.Code_RETIRED}
+	case errors.Is(err, model.ErrSeriesEnded):
+		return &storepb.Response{Code: storepb.Code_SERIES_ENDED}
 	case errors.Is(err, model.ErrFull):
 		return storepb.NewFailure(storepb.Code_FULL, "%v", err)
 	default:
@@ -143,6 +148,11 @@ func (s *server) writeShard(key segment.Key, request *storepb.Request, respond f
 		return
 	}
 	replicated := s.index.GetState()
+	// The end of a series aborts all receipts of earlier states.
+	if request.HasSeries && replicated.Series.HasEnded(segment.Series(request.Series)) {
+		respond(s.newEntryResponse(model.Entry{}, model.ErrSeriesEnded))
+		return
+	}
 	self, _ := replicated.FindMember(s.config.ID)
 	s.shards.Append(getShardID(key, request), request.Data, request.Checksum, func(address shardlog.Address, err error) {
 		if err != nil {

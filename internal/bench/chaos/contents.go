@@ -114,6 +114,7 @@ func unmountDisks(i *injection) error {
 func destroyMajority(i *injection) error {
 	_ = wait.Sleep(i.ctx, maxReplicationLag)
 	i.beginRestore(time.Now().Add(-maxReplicationLag))
+	i.restore.Restore.IsLoss = true
 	storeCount := len(i.listNodes(launcher.RoleStore))
 	i.acceptsLoss, i.targets = true, i.drawStores(storeCount-1-i.random.IntN(max((storeCount-1)/2, 1)))
 	return i.restartStore(syscall.SIGKILL, func() error { return cmp.Or(replaceDisks(i.targets, nil), i.restartClients()) })

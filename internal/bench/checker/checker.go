@@ -77,6 +77,7 @@ type checker struct {
 	Result
 	start, scoreStart float64
 	pages             map[pageKey]*segmentPage
+	firstDigests      map[digestKey]string
 	withdrawals       history.Withdrawals
 	outages           []*history.Event
 	samples           []*history.Event
@@ -92,7 +93,7 @@ type checker struct {
 func Check(source history.Source) (*Result, error) {
 	c := &checker{
 		Result: Result{Verdicts: map[string]*Verdict{}, Counters: map[string]float64{}}, start: math.Inf(1),
-		pages: map[pageKey]*segmentPage{}, longWaits: map[waitID]float64{},
+		pages: map[pageKey]*segmentPage{}, longWaits: map[waitID]float64{}, firstDigests: map[digestKey]string{},
 	}
 	for _, promise := range Promises {
 		c.Verdicts[promise] = &Verdict{}
@@ -168,7 +169,7 @@ func (c *checker) checkEvent(event *history.Event) {
 		}
 		c.checkRefusal(event, event.Fetch.Stream)
 		// The viewers of a history keep requesting a retired URL.
-		if !c.withdrawals.WasPurged(event.Fetch.Stream, event.End) {
+		if !c.withdrawals.HasEnded(event.Fetch.Stream, event.End) {
 			c.measureWait(event)
 		}
 	case event.Demand != nil:

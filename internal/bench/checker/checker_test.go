@@ -196,6 +196,16 @@ func TestRestoreExcusesOnlyWhatFollowedItsBackup(t *testing.T) {
 	requireVerdict(t, "P1", restore, newFetch(9, 9, 2, history.Fetch{Client: history.ClientAudit}))
 }
 
+func TestLossOfMostDisksEndsVersionsAndExcusesNoSecondOne(t *testing.T) {
+	loss, first := newRestore(2, 6, 8), newFetch(3, 3, 9, history.Fetch{Digest: "a"})
+	loss.Restore.IsLoss = true
+	gone := history.Fetch{Request: history.Request{Code: "version_gone", Status: 410}}
+	requireVerdict(t, "P3", loss, first, newFetch(9, 9, 9, history.Fetch{Digest: "b"}))
+	requireVerdict(t, "", loss, first, newFetch(9, 9, 9, gone))
+	requireVerdict(t, "P5", loss, newFetch(4, 4, 9, gone))
+	requireVerdict(t, "P1", loss, newFetch(9, 9, 2, gone))
+}
+
 func TestDeadline(t *testing.T) {
 	requireVerdict(t, "", newWait(2, 5))
 	requireVerdict(t, "P4", newWait(2, 5.01))

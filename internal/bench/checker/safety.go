@@ -31,8 +31,9 @@ func (c *checker) checkBytes(event *history.Event) {
 		return
 	}
 	if state.digest == "" {
-		state.digest = fetch.Digest
-		return
+		if state.digest = c.findDigestAcrossLosses(event); state.digest == fetch.Digest {
+			return
+		}
 	}
 	if c.Verdicts[SingleVersion].CheckedCount++; fetch.Digest != state.digest {
 		c.addViolation(SingleVersion, event.End, "%s has SHA-256 %.12s on %s, and %.12s in another response",
@@ -115,7 +116,7 @@ func (c *checker) checkRefusal(event *history.Event, stream history.Stream) {
 			effect.ErrorCounts[request.Code]++
 		}
 	}
-	if request.Status == 0 || request.Code == string(problem.VersionGone) && c.withdrawals.WasPurged(stream, event.End) {
+	if request.Status == 0 || request.Code == string(problem.VersionGone) && c.withdrawals.HasEnded(stream, event.End) {
 		return
 	}
 	c.Verdicts[Shedding].CheckedCount++

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 	"unique"
 
@@ -67,4 +68,20 @@ func (c *checker) findReadySegment(event *history.Event) *segmentState {
 		}
 	}
 	return nil
+}
+
+// digestKey identifies the bytes of a URL. expiry is the start of the restore from a backup that undoes them, or +Inf.
+type digestKey struct {
+	history.Segment
+	expiry float64
+}
+
+// findDigestAcrossLosses returns the first digest of the segment of a fetch, also if a loss of most disks has undone its commit.
+func (c *checker) findDigestAcrossLosses(event *history.Event) string {
+	if !c.withdrawals.HasRestore() {
+		return event.Fetch.Digest
+	}
+	key := digestKey{Segment: event.Fetch.Segment, expiry: c.withdrawals.FindBackupExpiry(event.Interval)}
+	c.firstDigests[key] = cmp.Or(c.firstDigests[key], event.Fetch.Digest)
+	return c.firstDigests[key]
 }

@@ -23,22 +23,52 @@ func (p *Purge) Permits(titleID string) bool {
 // It starts before the store stops, and ends once every gateway has been in contact with the restored store.
 type Restore struct {
 	BackupTime float64 `json:"backup_s"`
+	// IsLoss means that most disks were lost. That ends all earlier versions, so it excuses no second version of a segment.
+	IsLoss bool `json:"loss,omitempty"`
 }
 
 // Withdrawals holds the purges and restores of a history, which are the only events that excuse a missing segment.
 type Withdrawals struct {
 	restores []*Event
 	purges   []*Event
+	// firstUses holds the start of the first request for each version.
+	firstUses map[string]float64
 }
 
-// AddEvent ignores all other events.
+// AddEvent records a purge, a restore, or the version of a request.
 func (w *Withdrawals) AddEvent(event *Event) {
 	switch {
 	case event.Restore != nil:
 		w.restores = append(w.restores, event)
 	case event.Purge != nil:
 		w.purges = append(w.purges, event)
+	case event.Fetch != nil:
+		w.recordUse(event.Fetch.Version, event.Start)
+	case event.Demand != nil:
+		w.recordUse(event.Demand.Version, event.Start)
 	}
+}
+
+func (w *Withdrawals) recordUse(version string, at float64) {
+	if w.firstUses == nil {
+		w.firstUses = map[string]float64{}
+	}
+	if firstUse, isUsed := w.firstUses[version]; !isUsed || at < firstUse {
+		w.firstUses[version] = at
+	}
+}
+
+// HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the stream's version.
+func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
+	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
+		return event.Restore.IsLoss && event.Start <= at && w.firstUses[stream.Version] < event.End
+	})
+}
+
+// FindBackupExpiry is FindExpiry without the losses of most disks.
+func (w *Withdrawals) FindBackupExpiry(interval Interval) float64 {
+	backups := Withdrawals{restores: slices.DeleteFunc(slices.Clone(w.restores), func(event *Event) bool { return event.Restore.IsLoss })}
+	return backups.FindExpiry(interval)
 }
 
 // HasRestore reports whether the history has a restore.

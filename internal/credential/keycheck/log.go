@@ -55,7 +55,7 @@ type recordLog struct {
 	store Store
 	name  string
 	// generation counts the purges of the log.
-	generation uint32
+	generation segment.Generation
 	records    []record
 }
 

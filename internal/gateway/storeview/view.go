@@ -81,6 +81,7 @@ type View struct {
 	contact    atomic.Pointer[storeContact]
 	titleCount atomic.Int64
 	resetCount atomic.Uint64
+	series     atomic.Uint32
 }
 
 type stripe struct {
@@ -103,6 +104,8 @@ func New(config Config) *View {
 	view.watcher = config.NewWatcher(func(event model.Event) {
 		if event.Kind == model.EventReset {
 			view.resetTitles()
+		} else if event.Kind == model.EventSeries {
+			view.series.Store(uint32(event.Series))
 		} else if title := view.findTitle(event.Title); title != nil {
 			title.applyEvent(event)
 		}
@@ -157,6 +160,9 @@ func (v *View) FailFetch(key segment.Key, err error) {
 		title.failFetch(key, err)
 	}
 }
+
+// GetSeries returns the store's latest series. It is valid once any title is synchronized.
+func (v *View) GetSeries() segment.Series { return segment.Series(v.series.Load()) }
 
 // CountTitles returns the number of subscribed title versions.
 func (v *View) CountTitles() int64 { return v.titleCount.Load() }

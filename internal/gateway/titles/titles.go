@@ -204,7 +204,20 @@ func (r *Resolver) resolveStatus(ctx context.Context, id string, status *observa
 	return title, err
 }
 
+// skipEndedGenerations returns the first generation from candidate on that has not ended, in the store's latest series.
 func (r *Resolver) skipEndedGenerations(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error) {
+	for {
+		series := r.config.View.GetSeries()
+		if candidate.Generation.GetSeries() != series && candidate.Revision != "" {
+			candidate = segment.NewTitleRef(candidate.ID, candidate.Revision, r.config.Profile, series.GetFirstGeneration())
+		}
+		if current, err := r.findOpenGeneration(ctx, candidate); r.config.View.GetSeries() == series {
+			return current, err
+		}
+	}
+}
+
+func (r *Resolver) findOpenGeneration(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error) {
 	for ; ; candidate = r.deriveNextGeneration(candidate) {
 		title := r.config.View.AcquireTitle(candidate.ID, candidate.TitleVersion)
 		err := title.WaitUntilSynchronized(ctx)

@@ -260,7 +260,7 @@ func TestDemandStaysWithinOneViewersShare(t *testing.T) {
 func TestRequestsForManyOpeningsGetFarDeadlines(t *testing.T) {
 	for _, track := range []segment.Track{segment.Track720p, segment.TrackManifest} {
 		f := newFixture()
-		for generation := range uint32(MaxHeldSegments) {
+		for generation := range segment.Generation(MaxHeldSegments) {
 			other := Title{TitleRef: segment.NewTitleRef("other", "", "", generation), Duration: time.Hour}
 			if track != segment.TrackManifest {
 				f.viewer.ObserveRequest(f.now, other.Key(track, 0), Hint{})

@@ -20,6 +20,8 @@ const (
 	// EventReset has no title. It reports that the store was restored to an earlier state, so all
 	// earlier events are void, EventRetired included. A snapshot of each current subscription follows.
 	EventReset
+	// EventSeries has no title. It reports a change of the store's series, which is 0 before the first one.
+	EventSeries
 )
 
 // Event reports the readiness of a subscribed title version.
@@ -30,6 +32,8 @@ type Event struct {
 	Ready map[segment.Track]segment.IndexSet
 	// Entry is set for EventReady.
 	Entry Entry
+	// Series is set for EventSeries.
+	Series segment.Series
 }
 
 // MaxWatchTimeLag bounds how far a title's committed watch time is behind the time that a store node holds in memory.

@@ -60,6 +60,7 @@ type State struct {
 	// EntryCount is the number of ready objects.
 	EntryCount uint64
 	ColdTier   ColdTierState
+	Series     SeriesState
 }
 
 // FindMember returns the member with the given id.
@@ -147,7 +148,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	if buffer = append(buffer, 0); s.IsDrainSuspended {
 		buffer[len(buffer)-1] = 1
 	}
-	return s.ColdTier.appendTo(buffer)
+	return s.Series.appendTo(s.ColdTier.appendTo(buffer))
 }
 
 // DecodeState reverses State.AppendTo.
@@ -172,6 +173,7 @@ func DecodeState(encoded []byte) (*State, error) {
 			}
 			state.IsDrainSuspended = input.Len() > 0 && input.ReadAtMost(1) == 1 // Since format 5.
 			state.ColdTier = readColdTierState(input)
+			state.Series = readSeriesState(input)
 			break
 		}
 		state.Members = append(state.Members, Member{

@@ -94,6 +94,8 @@ func decodeResponse(key segment.Key, response *storepb.Response) (model.Entry, e
 		return model.Entry{}, model.ErrNotFound
 	case storepb.Code_RETIRED:
 		return model.Entry{}, problem.Errorf(problem.VersionGone, "%w", model.ErrRetired)
+	case storepb.Code_SERIES_ENDED:
+		return model.Entry{}, problem.Errorf(problem.VersionGone, "%w", model.ErrSeriesEnded)
 	case storepb.Code_FULL:
 		return model.Entry{}, problem.Errorf(problem.StoreFull, "%s", response.Message)
 	default:

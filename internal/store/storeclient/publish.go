@@ -56,7 +56,7 @@ func (c *Client) PublishContent(
 	}
 	p := &publication{Client: c, content: content, object: upload.Object{
 		Key: key, Upload: model.UploadID(rand.Uint64()), Data: data, Priority: storepb.Priority_URGENT,
-		DueTime: time.Now().Add(min(content.Slack, maxSlack)),
+		DueTime: time.Now().Add(min(content.Slack, maxSlack)), Series: content.Series,
 	}}
 	if content.IsDeferrable {
 		p.object.Priority = storepb.Priority_DEFERRABLE
@@ -124,7 +124,7 @@ func (p *publication) listMembersByKey() []transport.Member {
 // sendToCoordinator has one node write the shards. It returns nil if ctx ends first.
 func (p *publication) sendToCoordinator(ctx context.Context) *storepb.Response {
 	return p.pool.CallCoordinator(ctx, p.listMembersByKey, func(transport.Member) *storepb.Request {
-		request := p.newRequest(storepb.Operation_PUBLISH)
+		request := p.object.AddSeries(p.newRequest(storepb.Operation_PUBLISH))
 		request.Data, request.Checksum = p.object.Data, storepb.ComputeChecksum(p.object.Data)
 		return request
 	})
@@ -150,6 +150,8 @@ func (p *publication) writeAndCommit(ctx context.Context) *storepb.Response {
 	case errors.Is(err, upload.ErrKeyTaken):
 		return p.pool.CallCoordinator(ctx, p.listMembersByKey,
 			func(transport.Member) *storepb.Request { return p.newRequest(storepb.Operation_REFRESH) })
+	case errors.Is(err, model.ErrSeriesEnded):
+		return &storepb.Response{Code: storepb.Code_SERIES_ENDED}
 	case errors.Is(err, model.ErrFull):
 		return storepb.NewFailure(storepb.Code_FULL, "%v", err)
 	default:

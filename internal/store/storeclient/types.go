@@ -37,4 +37,6 @@ type Content struct {
 	IsDeferrable bool
 	// Slack lets only those publishes go first that start within that time.
 	Slack time.Duration
+	// Series is upload.Object.Series. Objects that viewers can fetch need it.
+	Series *segment.Series
 }

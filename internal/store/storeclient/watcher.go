@@ -21,6 +21,8 @@ type Watcher struct {
 	hasChanges wait.Signal
 	// position is the latest that a node has reported. Only the goroutine that calls onEvent uses it.
 	position *storepb.Position
+	// series is that of the latest EventSeries, and belongs to the same goroutine.
+	series segment.Series
 
 	mutex         sync.Mutex
 	subscriptions map[segment.TitleVersion]subscription
@@ -141,6 +143,11 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 		w.position = &storepb.Position{}
 		w.onEvent(model.Event{Kind: model.EventReset})
 		return errors.New("the store was restored to an earlier state") // The next stream sends new snapshots.
+	}
+	// A node that is behind position may not know the latest series.
+	if series := segment.Series(response.Series); series != w.series && response.Position.GetAppliedIndex() >= w.position.AppliedIndex {
+		w.series = series
+		w.onEvent(model.Event{Kind: model.EventSeries, Series: series})
 	}
 	if response.Position.GetAppliedIndex() > w.position.AppliedIndex {
 		w.position = response.Position

@@ -277,7 +277,10 @@ func (e *Executor) publishObject(ctx context.Context, task Task, track segment.T
 
 // commitObject makes key ready, and reports whether it holds this data.
 func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
-	content := storeclient.Content{Data: data, IsSealed: task.file.IsEncrypted(), UsesCoordinator: task.prefersFewRequests}
+	content := storeclient.Content{
+		Data: data, IsSealed: task.file.IsEncrypted(), UsesCoordinator: task.prefersFewRequests,
+		Series: new(task.Title.Generation.GetSeries()),
+	}
 	if task.Tier != demand.Must && !task.IsDue {
 		content.IsDeferrable, content.Slack = task.Tier == demand.Background, task.Slack
 	}

@@ -43,7 +43,7 @@ func (fullProber) ProbeFully(context.Context, segment.TitleRef, source.File) (en
 func TestProbeIsSampledOnlyIfNoGenerationAskedForAFullOne(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		store       markerStore
-		generation  uint32
+		generation  segment.Generation
 		isFull      bool
 		expectedErr error
 	}{

@@ -38,7 +38,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
 			index, segment.ProbeRevision)
 	}
-	if index == 0 && task.Title.Generation > 0 {
+	if index == 0 && !task.Title.Generation.IsFirst() {
 		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
 	}
 	task.reportOpened()

@@ -141,12 +141,12 @@ func (u *Upload) newRequest(node model.NodeID) *storepb.Request {
 	if u.shards != nil {
 		data = u.shards[shard]
 	}
-	return &storepb.Request{
+	return u.object.AddSeries(&storepb.Request{
 		Operation: storepb.Operation_WRITE_SHARD, Key: u.encodedKey[:], Upload: uint64(u.object.Upload),
 		Shard: uint32(shard), Data: data, Checksum: storepb.ComputeChecksum(data),
 		Priority: u.object.Priority, AgeMilliseconds: storepb.ComputeAge(u.object.DueTime),
 		IsReplacement: u.dataShardCount >= int(previous.DataShardCount) && previous.GetNodes().Contains(node),
-	}
+	})
 }
 
 func (u *Upload) recordResponse(call *transport.Call) error {
@@ -158,6 +158,8 @@ func (u *Upload) recordResponse(call *transport.Call) error {
 		u.postponed |= model.NewNodeSet(node)
 	case response.Code == storepb.Code_KEY_TAKEN:
 		return ErrKeyTaken
+	case response.Code == storepb.Code_SERIES_ENDED:
+		return model.ErrSeriesEnded
 	// The ID differs if another node has taken over the member's address.
 	case response.Code != storepb.Code_OK || response.NodeId != uint32(node):
 		u.refused, u.lastFailure = u.refused|model.NewNodeSet(node), response.Message

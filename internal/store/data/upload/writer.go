@@ -40,6 +40,16 @@ type Object struct {
 	DueTime time.Time
 	// Previous is the placement that the upload replaces, if any.
 	Previous model.Placement
+	// Series, unless nil, makes the upload fail with model.ErrSeriesEnded once that series has ended.
+	Series *segment.Series
+}
+
+// AddSeries sets the fields of request that hold Series, and returns request.
+func (o *Object) AddSeries(request *storepb.Request) *storepb.Request {
+	if o.Series != nil {
+		request.Series, request.HasSeries = uint32(*o.Series), true
+	}
+	return request
 }
 
 // GetPolicy returns the placement policy for state and the nodes' last reported disk use.

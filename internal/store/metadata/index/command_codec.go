@@ -29,6 +29,7 @@ const (
 	tagCommitPack
 	tagAbortPack
 	tagForgetPack
+	tagEndSeries
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -93,6 +94,8 @@ func readCommand(input *codec.Decoder) Command {
 		return AbortPack{PackName: model.ReadPackName(input), Node: model.NodeID(input.ReadUint8())}
 	case tagForgetPack:
 		return ForgetPack{PackName: model.ReadPackName(input)}
+	case tagEndSeries:
+		return EndSeries{}
 	default:
 		input.Fail()
 		return nil

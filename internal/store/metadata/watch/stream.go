@@ -211,8 +211,10 @@ func (s *stream) sendResponse(response *storepb.WatchResponse) error {
 	response.RetiredTitles = append(response.RetiredTitles, s.retiredTitles...)
 	s.readyEntries, s.retiredTitles = nil, nil
 	s.hub.mutex.Unlock()
-	if response.IsRolledBack = s.isRolledBack.Load(); s.isContinuous.Load() {
-		position := s.hub.config.Index.GetState().GetPosition()
+	isContinuous, state := s.isContinuous.Load(), s.hub.config.Index.GetState()
+	response.IsRolledBack, response.Series = s.isRolledBack.Load(), uint32(state.Series.Latest)
+	if isContinuous {
+		position := state.GetPosition()
 		response.Position = &storepb.Position{AppliedIndex: position.AppliedIndex, EpochId: position.EpochID}
 	}
 	return s.server.Send(response)

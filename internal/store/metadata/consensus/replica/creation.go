@@ -41,9 +41,11 @@ func (c *recovery) bootstrapCluster() {
 	for _, id := range c.getConfiguredNodes().ListIDs() {
 		members = append(members, index.Process{Node: id})
 	}
+	confChange := newConfChange(members...)
+	confChange.Context = index.AppendCommands(confChange.Context, index.EndSeries{})
 	c.writer.appendEntries([]*raftpb.Entry{{
 		Term: new(uint64(1)), Index: new(uint64(1)),
-		Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(newConfChange(members...)),
+		Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(confChange),
 	}})
 	c.writer.next.HardState.Term, c.writer.next.HardState.Commit = max(c.writer.next.HardState.Term, 1), 1
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
@@ -102,10 +104,27 @@ func (c *recovery) isMajorityLost() bool {
 }
 
 // AcceptLoss lets the recovery continue from the newest remaining log, if Status.Blocker is MajorityLost.
+// The caller repeats the call while that blocker lasts.
 func (r *Replica) AcceptLoss() {
-	if r.recovery != nil && r.recovery.isMajorityLost() {
-		r.writer.next.HardState.IsBlank = false
+	if c := r.recovery; c != nil && c.isMajorityLost() {
+		c.acceptedRound = new(c.round)
 	}
+}
+
+func (c *recovery) isLossAccepted() bool {
+	return c.acceptedRound != nil && *c.acceptedRound == c.round && c.writer.next.HardState.IsBlank && c.isMajorityLost()
+}
+
+// recordLoss makes this log count in polls. The same write makes it the newest one, with an entry in a term
+// that has no leader, so every node that continues has copied that entry.
+func (c *recovery) recordLoss() {
+	c.adoptHighestTerm()
+	hardState := &c.writer.next.HardState
+	hardState.Term, hardState.IsBlank = hardState.Term+1, false
+	c.writer.appendEntries([]*raftpb.Entry{{
+		Term: new(hardState.Term), Index: new(c.Storage.Log.GetMetadata().Last.Index + 1),
+		Data: encodePayload(batchID{}, index.EndSeries{}),
+	}})
 }
 
 // ListUnappliedCommands returns the commands that AcceptLoss would add to the index, if Status.Blocker is MajorityLost.

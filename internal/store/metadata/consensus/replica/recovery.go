@@ -33,6 +33,8 @@ type recovery struct {
 
 	// creationEndTick is the time at which the latest call of CreateCluster expires.
 	creationEndTick int
+	// acceptedRound is the round in which AcceptLoss found a majority lost, or nil.
+	acceptedRound *uint64
 
 	fetch       logFetch
 	snapshot    *incomingSnapshot
@@ -80,6 +82,8 @@ func (c *recovery) advance() {
 			c.finish(method)
 		} else if c.tick < c.creationEndTick && c.canCreateCluster() {
 			c.bootstrapCluster()
+		} else if c.isLossAccepted() {
+			c.recordLoss()
 		} else {
 			c.copyLog()
 		}
