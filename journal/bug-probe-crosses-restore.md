@@ -4,15 +4,16 @@ Suspected by an independent tester (a model) of the core. Tests with a store in 
 
 | Case | Cause | Fix |
 |---|---|---|
-| A manifest without its pages. Those of a review cannot be rebuilt | The restore undid the pages, and the manifest's retry reached the restored store | The whole probe is published again if a restore can have happened meanwhile |
+| A manifest without its pages. Those of a review cannot be rebuilt | The restore undid the pages, and the manifest's retry reached the restored store | All objects of a probe name one epoch, and the whole probe is published again if that ends |
 | A manifest in a generation that the restore had undone | A first probe had no stored manifest to check | In a new epoch it checks that the previous generation is still superseded or purged |
-| A paused worker's segment | It reconnects after 12 ms at the earliest, and checked for a restore every 200 ms | It checks every 5 ms |
+| A paused worker's segment | Its retry could precede its next check for a restore | The publish names the epoch in which the store held its manifest |
 
-**Remains.** The last fix narrows a race. Only a commit that names the store's history would close it, which changes the protocol. If the
-commit wins, the check after it still stores the manifest again or supersedes the version. A worker that dies between a review's manifest and the
-repeated pages leaves them missing.
+A publish that names an epoch commits only through a node whose stream is at least that old, and the request names that node's process. A restore
+restarts every node, so no such commit reaches a restored store.
 
-**Cost.** A timer of 5 ms during each publish. Not measured.
+**Earlier attempt.** A check every 5 ms only narrowed the race. A commit that won it was followed by a new manifest or a supersession, which
+are now deleted.
 
-**Tests.** `internal/worker/executor/probe_restore_test.go`. `TestRestoreNeverMixesTwoProbes` now runs on a simulated clock, with the same
-expectations, because its commit must precede the next check.
+**Cost.** A publish is repeated if every node that can commit has reconnected during it. Not measured.
+
+**Tests.** `TestPublishOfAnEpochNeverCommitsInARestoredStore` with real store nodes, and internal/worker/executor/probe_restore_test.go.

@@ -548,6 +548,7 @@ type Request struct {
 	// The digest of the object, followed by its model.Upload.
 	Commit []byte `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The NodeState.process_id that the receiver had before the first shard of commit was written.
+	// For PUBLISH it is the receiver's current one, or zero.
 	ProcessId uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// With has_series, a write fails once this segment.Series has ended.
 	Series      uint32 `protobuf:"fixed32,19,opt,name=series,proto3" json:"series,omitempty"`

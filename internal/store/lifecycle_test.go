@@ -175,6 +175,26 @@ func TestRestartsOfAMinorityAreNoRestore(t *testing.T) {
 	c.waitUntil(func() bool { return c.client.MayBeRestoredSince(epoch) }, "most streams have ended")
 }
 
+func TestPublishOfAnEpochNeverCommitsInARestoredStore(t *testing.T) {
+	c := startCluster(t, 3)
+	restoreNodes := c.backUpNodes(c.nodes...)
+	c.waitHealthy()
+	epoch := c.client.GetEpoch()
+	requireResult := func(titleID string, expected error) {
+		c.waitHealthy()
+		for _, size := range []int{100, 101, 102, 100_000} { // Only the small objects go through a coordinator.
+			_, _, err := c.client.PublishContent(c.ctx, newKey(titleID, size), storeclient.Content{Data: make([]byte, size), Epoch: &epoch})
+			require.ErrorIs(t, err, expected)
+		}
+	}
+	stopNodes(c.nodes[0])
+	startNodes(c.nodes[0])
+	requireResult("after a restart", nil)
+	restoreNodes()
+	requireResult("after the restore", storeclient.ErrEpochEnded)
+	c.requireDurable(0)
+}
+
 func TestWatcherReportsARestoreButNotARestart(t *testing.T) {
 	c := startCluster(t, 3)
 	watcher, events := c.startWatcher()

@@ -35,6 +35,9 @@ func (s *server) coordinateUpload(ctx context.Context, key segment.Key, request 
 	if failure := s.checkWrite(request); failure != nil {
 		return failure
 	}
+	if request.ProcessId != 0 && request.ProcessId != s.processID {
+		return s.newUnavailableFailure("the request is for an earlier process")
+	}
 	object := upload.Object{Key: key, Upload: model.UploadID(request.Upload), Data: request.Data, Priority: storepb.Priority_STARTED}
 	if request.HasSeries {
 		object.Series = new(segment.Series(request.Series))

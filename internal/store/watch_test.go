@@ -111,6 +111,7 @@ func TestNewWatcherTakesNoSnapshotFromANodeThatMissedARetirement(t *testing.T) {
 	c.client = c.newClient(nil)
 	watcher, events := c.startWatcher()
 	watcher.Subscribe(newTitle("a").TitleVersion)
+	require.Equal(t, model.EventSeries, c.receiveEvent(events, model.EventSeries, model.EventSnapshot, model.EventRetired).Kind)
 	require.Never(t, func() bool { return len(events) > 0 }, 2*time.Second, pollInterval)
 	for _, n := range majority {
 		n.port.isSilent.Store(false)

@@ -24,6 +24,9 @@ const (
 	maxResendDelay = 400 * time.Millisecond
 )
 
+// ErrEpochEnded means that no node that can commit has been connected since Content.Epoch.
+var ErrEpochEnded = errors.New("the store may have been restored during the publish")
+
 // maxSlack keeps the age of a request within its 32 bits.
 const maxSlack = time.Hour
 
@@ -76,8 +79,9 @@ type publication struct {
 	object    upload.Object
 	getDigest func() segment.Digest
 	// upload is nil until this client writes shards. processIDs, indexed by node ID, were recorded before its first write.
-	upload     *upload.Upload
-	processIDs [model.MaxNodeCount + 1]uint64
+	upload        *upload.Upload
+	processIDs    [model.MaxNodeCount + 1]uint64
+	hasEpochEnded bool
 }
 
 func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
@@ -91,6 +95,8 @@ func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 	var lastFailure *storepb.Response
 	for backoff := wait.NewBackoff(minResendDelay, maxResendDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
 		switch response := sendAttempt(ctx); {
+		case p.hasEpochEnded:
+			return model.Entry{}, ErrEpochEnded
 		case response == nil:
 		// NOT_FOUND follows KEY_TAKEN if the store was restored in between.
 		case response.Code == storepb.Code_UNAVAILABLE || response.Code == storepb.Code_NOT_FOUND,
@@ -117,16 +123,38 @@ func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {
 	}
 }
 
+// listMembersByKey puts the nodes that would end the epoch last.
 func (p *publication) listMembersByKey() []transport.Member {
-	return placement.RotateByKey(p.pool.GetMembers(), p.object.Key)
+	var current, reconnected []transport.Member
+	for _, member := range placement.RotateByKey(p.pool.GetMembers(), p.object.Key) {
+		if p.isAfterEpoch(member) {
+			reconnected = append(reconnected, member)
+		} else {
+			current = append(current, member)
+		}
+	}
+	return append(current, reconnected...)
+}
+
+func (p *publication) isAfterEpoch(member transport.Member) bool {
+	return p.content.Epoch != nil && member.HasReconnectedSince(*p.content.Epoch)
+}
+
+// checkEpoch returns request, which has a ProcessId, or nil if member must not commit it.
+func (p *publication) checkEpoch(member transport.Member, request *storepb.Request) *storepb.Request {
+	if p.hasEpochEnded = p.isAfterEpoch(member); p.hasEpochEnded {
+		return nil
+	}
+	return request
 }
 
 // sendToCoordinator has one node write the shards. It returns nil if ctx ends first.
 func (p *publication) sendToCoordinator(ctx context.Context) *storepb.Response {
-	return p.pool.CallCoordinator(ctx, p.listMembersByKey, func(transport.Member) *storepb.Request {
+	return p.pool.CallCoordinator(ctx, p.listMembersByKey, func(member transport.Member) *storepb.Request {
 		request := p.object.AddSeries(p.newRequest(storepb.Operation_PUBLISH))
 		request.Data, request.Checksum = p.object.Data, storepb.ComputeChecksum(p.object.Data)
-		return request
+		request.ProcessId = member.GetLastState().GetProcessId()
+		return p.checkEpoch(member, request)
 	})
 }
 
@@ -165,7 +193,7 @@ func (p *publication) commitUpload(ctx context.Context, written model.Upload) *s
 	response := p.pool.CallCoordinator(ctx, p.listCommitters, func(member transport.Member) *storepb.Request {
 		request := p.newRequest(storepb.Operation_COMMIT)
 		request.Commit, request.Size, request.ProcessId = commit, uint32(len(p.object.Data)), p.processIDs[member.ID]
-		return request
+		return p.checkEpoch(member, request)
 	})
 	if stale := model.NodeSet(response.GetStaleNodes()); stale == model.AllNodes {
 		p.upload = nil
@@ -179,7 +207,7 @@ func (p *publication) commitUpload(ctx context.Context, written model.Upload) *s
 func (p *publication) listCommitters() []transport.Member {
 	getRank := func(member transport.Member) int {
 		switch state := member.GetState(); {
-		case state.GetProcessId() != p.processIDs[member.ID]:
+		case state.GetProcessId() != p.processIDs[member.ID] || p.isAfterEpoch(member):
 			return 2
 		case state.GetLeaderId() != uint32(member.ID):
 			return 1

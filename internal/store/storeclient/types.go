@@ -39,4 +39,6 @@ type Content struct {
 	Slack time.Duration
 	// Series is upload.Object.Series. Objects that viewers can fetch need it.
 	Series *segment.Series
+	// Epoch, unless nil, makes the publish fail with ErrEpochEnded rather than commit in a store that was restored after that epoch.
+	Epoch *uint64
 }

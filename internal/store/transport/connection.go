@@ -127,6 +127,10 @@ func (c *Connection) CheckPublish() *storepb.Response {
 // GetLastState returns the state that the node last reported on any stream, or nil.
 func (c *Connection) GetLastState() *storepb.NodeState { return c.lastState.Load() }
 
+// HasReconnectedSince reports whether the node's latest stream is newer than epoch. If not, the process
+// of an earlier GetLastState has run since then, so no restore has replaced its index.
+func (c *Connection) HasReconnectedSince(epoch uint64) bool { return c.streamEpoch.Load() > epoch }
+
 // GetReachableState is GetState, but also returns nil while a heartbeat is overdue.
 func (c *Connection) GetReachableState() *storepb.NodeState {
 	if c.isSilent.Load() {

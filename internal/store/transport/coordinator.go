@@ -32,7 +32,7 @@ func (p *Pool) WaitUntilWritable(ctx context.Context) (*View, error) {
 }
 
 // CallCoordinator sends a request to the first of listCandidates that can commit, and returns its response, or nil if
-// ctx ends first. It moves to another node when that one fails or is left out, but never because it is slow.
+// ctx ends first or newRequest returns nil. It moves to another node when that one fails or is left out, but never because it is slow.
 func (p *Pool) CallCoordinator(
 	ctx context.Context, listCandidates func() []Member, newRequest func(Member) *storepb.Request,
 ) *storepb.Response {
@@ -44,7 +44,11 @@ func (p *Pool) CallCoordinator(
 		candidates, coordinators := listCandidates(), view.getCoordinators()
 		index := slices.IndexFunc(candidates, func(member Member) bool { return coordinators.Contains(member.ID) })
 		member := candidates[max(index, 0)]
-		if response := p.callWhileCoordinator(ctx, view, member, newRequest(member)); response != nil {
+		request := newRequest(member)
+		if request == nil {
+			return nil
+		}
+		if response := p.callWhileCoordinator(ctx, view, member, request); response != nil {
 			return response
 		}
 	}

@@ -94,6 +94,8 @@ type Task struct {
 	waitForComparison func() error
 	// prefersFewRequests sends each index page of a probe once, to a store node that writes its copies.
 	prefersFewRequests bool
+	// pagesEpoch, if set, is the epoch in which the publish of a probe began. All its objects must commit in that history.
+	pagesEpoch *uint64
 }
 
 func (t Task) reportOpened() {
@@ -284,7 +286,8 @@ func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key,
 	if task.Tier != demand.Must && !task.IsDue {
 		content.IsDeferrable, content.Slack = task.Tier == demand.Background, task.Slack
 	}
-	err = e.runWhileProbeIsStored(ctx, task, func(ctx context.Context) (err error) {
+	err = e.runWhileProbeIsStored(ctx, task, func(ctx context.Context, epoch *uint64) (err error) {
+		content.Epoch = cmp.Or(task.pagesEpoch, epoch)
 		if content.Provenance, err = task.file.PreparePublish(ctx); err != nil {
 			return err
 		} else if _, isWinner, err = e.config.Store.PublishContent(ctx, key, content); err != nil {
@@ -295,5 +298,5 @@ func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key,
 	if err != nil {
 		return false, err
 	}
-	return isWinner, cmp.Or(task.file.ConfirmPublish(ctx, content.Provenance), e.confirmUsedProbe(ctx, task))
+	return isWinner, cmp.Or(task.file.ConfirmPublish(ctx, content.Provenance), e.checkUsedProbe(ctx, task))
 }

@@ -74,7 +74,9 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 	}
 	size := len(encodedManifest) + e.cachePages(task, manifest, probe.IndexPages)
 	return e.enqueuePublish(ctx, task, manifest.ReviewIndex, size, func(ctx context.Context) error {
-		return e.repeatAfterRestore(func() error {
+		return e.repeatAfterRestore(func(epoch uint64) error {
+			task := task
+			task.pagesEpoch = &epoch
 			var pages errgroup.Group
 			pages.Go(func() error { return e.publishPages(ctx, task, manifest, probe.IndexPages) })
 			if manifest.ReviewIndex > 0 && pages.Wait() != nil {

@@ -17,9 +17,6 @@ import (
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
-// minReconnectTime is the least time for which a store client is without a stream.
-const minReconnectTime = 12 * time.Millisecond
-
 // restoredDuringManifestStore is restored while the first publish of a manifest waits for it.
 type restoredDuringManifestStore struct {
 	*restorableStore
@@ -33,7 +30,6 @@ func (s restoredDuringManifestStore) PublishContent(
 		s.restoreOnce.Do(func() {
 			time.Sleep(10 * time.Second) // The pages commit.
 			s.restoreEmptyBackup()
-			time.Sleep(minReconnectTime)
 		})
 	}
 	return s.restorableStore.PublishContent(ctx, key, content)
@@ -71,10 +67,7 @@ func TestPausedWorkerAddsNothingAfterARestore(t *testing.T) {
 		store := newRestorableStore()
 		executeTask := store.newWorker(t, pageEncoder{page: "old"})
 		require.NoError(t, executeTask(segment.TrackManifest))
-		store.beforeSegment = func() {
-			store.restoreEmptyBackup()
-			time.Sleep(minReconnectTime)
-		}
+		store.beforeSegment = store.restoreEmptyBackup
 		require.Equal(t, problem.Busy, problem.GetCode(executeTask(segment.Track720p)))
 		require.Empty(t, store.getText(t, segment.Track720p))
 	})

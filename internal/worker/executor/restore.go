@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -83,20 +81,21 @@ func (e *Executor) checkGeneration(ctx context.Context, task Task) error {
 }
 
 // repeatAfterRestore calls publish again if a restore can have undone some of its commits, and not the later ones.
-func (e *Executor) repeatAfterRestore(publish func() error) error {
+func (e *Executor) repeatAfterRestore(publish func(epoch uint64) error) error {
 	for {
 		epoch := e.config.Store.GetEpoch()
-		if err := publish(); err != nil || !e.config.Store.MayBeRestoredSince(epoch) {
+		err := publish(epoch)
+		if !errors.Is(err, storeclient.ErrEpochEnded) && (err != nil || !e.config.Store.MayBeRestoredSince(epoch)) {
 			return err
 		}
 	}
 }
 
-// runWhileProbeIsStored calls publish after checkUsedProbe. If most store nodes restart meanwhile, it is cancelled and
-// starts again, because its retries would otherwise add to a version that a restore has undone.
-func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish func(context.Context) error) error {
+// runWhileProbeIsStored calls publish after checkUsedProbe, with the storeclient.Content.Epoch of that check. If most store
+// nodes restart meanwhile, it is cancelled and starts again, so that it adds no provenance record to a version that is undone.
+func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish func(context.Context, *uint64) error) error {
 	if task.usedProbe.Load() == nil {
-		return publish(ctx)
+		return publish(ctx, nil)
 	}
 	for {
 		err := e.checkUsedProbe(ctx, task)
@@ -106,42 +105,20 @@ func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish
 			return err
 		}
 		attempt, cancel := context.WithCancel(ctx)
-		go func(epoch uint64) {
+		epoch := task.usedProbe.Load().epoch
+		go func() {
 			defer cancel()
 			for wait.Sleep(attempt, epochPollInterval) == nil && !e.config.Store.MayBeRestoredSince(epoch) {
 				continue
 			}
-		}(task.usedProbe.Load().epoch)
-		err = publish(attempt)
-		isInterrupted := err != nil && attempt.Err() != nil && ctx.Err() == nil
+		}()
+		err = publish(attempt, &epoch)
+		isInterrupted := err != nil && attempt.Err() != nil && ctx.Err() == nil ||
+			errors.Is(err, storeclient.ErrEpochEnded) && task.pagesEpoch == nil
 		if cancel(); !isInterrupted {
 			return err
 		}
 	}
-}
-
-// confirmUsedProbe follows a publish, whose retries can have reached a restored store. It stores
-// the manifest again if that is missing, and supersedes the version if another has its key.
-func (e *Executor) confirmUsedProbe(ctx context.Context, task Task) error {
-	err := e.checkUsedProbe(ctx, task)
-	if errors.Is(err, model.ErrNotFound) && !task.usedProbe.Load().manifest.IsOutdated() {
-		if err = e.republishUsedProbe(ctx, task); err == nil {
-			err = e.checkUsedProbe(ctx, task)
-		}
-	}
-	if errors.Is(err, errProbeReplaced) {
-		return fmt.Errorf("%w: %w", e.guard.SupersedeVersion(ctx, task.Title, []byte("restore")), err)
-	}
-	return err
-}
-
-func (e *Executor) republishUsedProbe(ctx context.Context, task Task) error {
-	encoded, err := segment.EncodeManifest(task.usedProbe.Load().manifest)
-	if err != nil {
-		return err
-	}
-	task.usedProbe = &atomic.Pointer[usedProbe]{}
-	return e.publishObject(ctx, task, segment.TrackManifest, 0, encoded)
 }
 
 func isSameProbe(a, b *segment.Manifest) bool {

@@ -42,6 +42,8 @@ func (s *restorableStore) PublishContent(
 	}
 	if err := ctx.Err(); err != nil {
 		return model.Entry{}, false, err
+	} else if content.Epoch != nil && s.MayBeRestoredSince(*content.Epoch) {
+		return model.Entry{}, false, storeclient.ErrEpochEnded
 	}
 	return s.slowPageStore.PublishContent(ctx, key, content)
 }
@@ -108,15 +110,15 @@ func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 	const beforeJob, duringEncode, duringPublish = 0, 1, 2
 	for name, testCase := range map[string]struct {
 		phase int
-		// newPage is that of the probe after the restore. Without it, there is none.
+		// newPage is that of the probe after the restore.
 		newPage, expectedSegment string
 		expectedCode             problem.Code
 	}{
-		"before the job":                {beforeJob, "new", "new", ""},
-		"during the encode":             {duringEncode, "new", "", problem.Busy},
-		"during the encode, same probe": {duringEncode, "old", "old", ""},
-		"during the publish":            {duringPublish, "new", "old", problem.VersionGone},
-		"during the publish, no probe":  {duringPublish, "", "old", ""},
+		"before the job":                 {beforeJob, "new", "new", ""},
+		"during the encode":              {duringEncode, "new", "", problem.Busy},
+		"during the encode, same probe":  {duringEncode, "old", "old", ""},
+		"during the publish":             {duringPublish, "new", "", problem.Busy},
+		"during the publish, same probe": {duringPublish, "old", "old", ""},
 	} {
 		runSynchronousSubtest(t, name, func(t *testing.T) {
 			store, stale := newRestorableStore(), &interruptedEncoder{pageEncoder{page: "old"}, func() {}}
@@ -124,9 +126,8 @@ func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 			require.NoError(t, executeTask(segment.TrackManifest))
 			require.NoError(t, executeTask(segment.Track360p))
 			restore := func() {
-				if store.restoreEmptyBackup(); testCase.newPage != "" {
-					require.NoError(t, store.newWorker(t, pageEncoder{page: testCase.newPage})(segment.TrackManifest))
-				}
+				store.restoreEmptyBackup()
+				require.NoError(t, store.newWorker(t, pageEncoder{page: testCase.newPage})(segment.TrackManifest))
 			}
 			switch testCase.phase {
 			case beforeJob:
@@ -134,7 +135,7 @@ func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 			case duringEncode:
 				stale.interrupt = restore
 			default:
-				store.beforeSegment = restore
+				store.beforeSegment = sync.OnceFunc(restore)
 			}
 			if err := executeTask(segment.Track720p); testCase.expectedCode == "" {
 				require.NoError(t, err)
@@ -143,7 +144,7 @@ func TestRestoreNeverMixesTwoProbes(t *testing.T) {
 			}
 			require.Equal(t, testCase.expectedSegment, store.getText(t, segment.Track720p))
 			require.NotEmpty(t, store.getText(t, segment.TrackManifest))
-			require.Equal(t, testCase.expectedCode == problem.VersionGone, store.getText(t, segment.TrackSuperseded) != "")
+			require.Empty(t, store.getText(t, segment.TrackSuperseded))
 		})
 	}
 }
