@@ -13,7 +13,8 @@ other addresses. A removed node also gives no members to a new client.
 
 **Still open:** A backup whose members were all removed, started at their old addresses, is exactly a [partial
 restore](bug-two-stores-after-partial-restore.md). If it commits before the first notice arrives, the live nodes exit. Their
-data is intact, and their message now first says how to keep it.
+data is intact, and their message now first says how to keep it. Notices are sent every 50 ms, and the copy waits 0.4 s for one, so this
+needs a live store that is paused or cut off. `restore_of_removed_nodes` in e2e/knownbugs shows it.
 
 **Cost:** A client whose `--stores` names only removed nodes no longer starts through them.
 

@@ -8,3 +8,7 @@ segments, and 6 runs just after a single fetch. Every segment was readable, befo
 **Result:** It did not occur, although the window of one tick and one sync exists. It needs a majority to fail at once, and
 loses nothing: the entries are on a majority's disks, and are served once the remaining nodes return or are declared lost.
 [consensus-recovery.md](consensus-recovery.md) explains why neither those reads nor commits can safely start sooner.
+
+**Open.** With the commit index of two stopped nodes rewound, as after a crash in that window, a ready segment answered 503, and had its bytes
+after `declare-lost`. Only a second round trip and sync before every ready report would close it, which was not tried.
+`TestMajorityServesItsNewestCommitsAfterAQuorumLoss` in e2e is expected to fail.

@@ -9,3 +9,5 @@ waking, 4 to 6 exited, named the restore and kept their disks.
 **Result:** No fix is possible. The restored nodes have no record of 4 to 6 and get no message from them, so their inputs
 equal those of a correct restore. Nodes 4 to 6 have the inputs of a finished move. Stopping either side would stop the
 correct case. The documented restore, which stops all nodes first, does not get here.
+
+**Test:** `restore_of_removed_nodes` in e2e/knownbugs, which is expected to fail.

@@ -4,7 +4,7 @@ package segment
 // encodes a version that an earlier store, or a lost commit, has served. Stores of formats before 7 begin with series 0.
 type Series uint32
 
-// Generation holds a Series in its upper half. Its lower half counts how often a revision was purged or superseded in that series.
+// Generation holds a Series in its upper half. Its lower half counts a revision's purges and supersessions in that series.
 type Generation uint64
 
 const seriesShift = 32

@@ -183,7 +183,8 @@ func TestPublishOfAnEpochNeverCommitsInARestoredStore(t *testing.T) {
 	requireResult := func(titleID string, expected error) {
 		c.waitHealthy()
 		for _, size := range []int{100, 101, 102, 100_000} { // Only the small objects go through a coordinator.
-			_, _, err := c.client.PublishContent(c.ctx, newKey(titleID, size), storeclient.Content{Data: make([]byte, size), Epoch: &epoch})
+			content := storeclient.Content{Data: make([]byte, size), Epoch: &epoch}
+			_, _, err := c.client.PublishContent(c.ctx, newKey(titleID, size), content)
 			require.ErrorIs(t, err, expected)
 		}
 	}

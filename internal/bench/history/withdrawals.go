@@ -58,7 +58,7 @@ func (w *Withdrawals) recordUse(version string, at float64) {
 	}
 }
 
-// HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the stream's version.
+// HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the version.
 func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
 		return event.Restore.IsLoss && event.Start <= at && w.firstUses[stream.Version] < event.End
@@ -67,7 +67,8 @@ func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 
 // FindBackupExpiry is FindExpiry without the losses of most disks.
 func (w *Withdrawals) FindBackupExpiry(interval Interval) float64 {
-	backups := Withdrawals{restores: slices.DeleteFunc(slices.Clone(w.restores), func(event *Event) bool { return event.Restore.IsLoss })}
+	isLoss := func(event *Event) bool { return event.Restore.IsLoss }
+	backups := Withdrawals{restores: slices.DeleteFunc(slices.Clone(w.restores), isLoss)}
 	return backups.FindExpiry(interval)
 }
 

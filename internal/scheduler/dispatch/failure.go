@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -74,7 +75,9 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	failed.workers = nil
-	t.statistics.recordFinalFailure(t.now, held.Title.ID, err)
+	if held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone() {
+		t.statistics.recordFinalFailure(t.now, held.Title.ID, err)
+	}
 	failedTrack.title.hasFailure = true
 	var notified []GatewayID
 	for _, current := range failedTrack.title.viewers {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -139,6 +140,32 @@ func TestAPurgeStopsClaimsUntilARestore(t *testing.T) {
 	h.ResetReadiness(h.now)
 	h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventSnapshot, Title: first.Title.TitleVersion})
 	require.NotEmpty(t, h.requestClaims(1))
+}
+
+func TestDemandForAProbeThatARestoreHasUndoneIsNoFault(t *testing.T) {
+	for name, isUndone := range map[string]bool{"kept": false, "undone": true} {
+		t.Run(name, func(t *testing.T) {
+			h, granted := claimLastSegment(t)
+			snapshot := model.Event{Kind: model.EventSnapshot, Title: granted.Title.TitleVersion}
+			snapshot.Ready = map[segment.Track]segment.IndexSet{segment.TrackManifest: {{End: 1}}}
+			h.ApplyStoreEvent(h.now, snapshot)
+			if h.ResetReadiness(h.now); isUndone {
+				snapshot.Ready = nil
+			}
+			h.ApplyStoreEvent(h.now, snapshot)
+			claims := []claim.Claim{granted}
+			h.advanceTime(demand.MustDeadline+time.Second, func() []claim.Claim {
+				for claims = append(claims, h.requestClaims(1)...); len(claims) > 0; claims = claims[1:] {
+					claims = append(claims, h.reportOutcome(claims[0], claim.Outcome{Kind: claim.Failed, Err: errInjected})...)
+				}
+				return nil
+			})
+			status, _ := h.BuildStatus(func() {})
+			require.NotEmpty(t, h.failures)
+			require.Equal(t, isUndone, len(status.Faults) == 0)
+			require.Equal(t, isUndone, status.OverdueCount == 0)
+		})
+	}
 }
 
 func TestAudioThatCostsLessThanItsReadsTakesNoSlot(t *testing.T) {

@@ -1,11 +1,17 @@
 package dispatch
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+)
 
 // ResetReadiness discards what the store has reported, after model.EventReset. Nothing is claimed until new snapshots arrive.
 func (d *Dispatcher) ResetReadiness(now time.Duration) {
 	d.now = now
 	for version, reset := range d.titles.byVersion {
+		reset.wasProbed = reset.wasProbed || reset.hasManifest()
 		for _, current := range reset.viewers {
 			d.removeMustReferences(current, current.Windows)
 		}
@@ -21,3 +27,13 @@ func (d *Dispatcher) ResetReadiness(now time.Duration) {
 		reset.hasSnapshot, reset.isRetired = false, false
 	}
 }
+
+func (t *title) hasManifest() bool {
+	return slices.ContainsFunc(t.tracks, func(listed *track) bool {
+		return listed.id == segment.TrackManifest && listed.ready.Contains(0)
+	})
+}
+
+// isProbeUndone reports whether the demand for the title's segments predates a restore. No worker can meet it, which is
+// no fault: a session's next statement replaces it with demand for a probe, or for another version.
+func (t *title) isProbeUndone() bool { return t.wasProbed && !t.hasManifest() }

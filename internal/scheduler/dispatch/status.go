@@ -51,7 +51,8 @@ func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogr
 		for _, current := range listed.tracks {
 			current.addQueueDepths(&depths)
 			for _, pending := range current.pending {
-				if pending.viewerCount > 0 && pending.isOverdue(d.now) {
+				if pending.viewerCount > 0 && pending.isOverdue(d.now) &&
+					(current.id == segment.TrackManifest || !listed.isProbeUndone()) {
 					waits.Add(d.now - pending.enteredAt)
 					status.OverdueCount++
 				}

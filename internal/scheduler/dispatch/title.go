@@ -38,6 +38,8 @@ type title struct {
 	hasSnapshot bool
 	isRetired   bool
 	hasFailure  bool
+	// wasProbed means that the title had a manifest before a restore of the store.
+	wasProbed bool
 	// costFactors holds, by segment.TrackKind, the title's encode time relative to the average title.
 	costFactors [kindCount]average.Moving
 	// probeWait is the time for which viewers have waited for the probe, which ended at probedAt.

@@ -145,7 +145,8 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 		return errors.New("the store was restored to an earlier state") // The next stream sends new snapshots.
 	}
 	// A node that is behind position may not know the latest series.
-	if series := segment.Series(response.Series); series != w.series && response.Position.GetAppliedIndex() >= w.position.AppliedIndex {
+	isBehind := response.Position.GetAppliedIndex() < w.position.AppliedIndex
+	if series := segment.Series(response.Series); series != w.series && !isBehind {
 		w.series = series
 		w.onEvent(model.Event{Kind: model.EventSeries, Series: series})
 	}

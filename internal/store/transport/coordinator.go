@@ -32,7 +32,7 @@ func (p *Pool) WaitUntilWritable(ctx context.Context) (*View, error) {
 }
 
 // CallCoordinator sends a request to the first of listCandidates that can commit, and returns its response, or nil if
-// ctx ends first or newRequest returns nil. It moves to another node when that one fails or is left out, but never because it is slow.
+// ctx ends first or newRequest returns nil. It moves to another node when that one fails or is left out, not if it is slow.
 func (p *Pool) CallCoordinator(
 	ctx context.Context, listCandidates func() []Member, newRequest func(Member) *storepb.Request,
 ) *storepb.Response {

@@ -78,13 +78,14 @@ func (c *recovery) advance() {
 		c.copyLog()
 	default:
 		c.canRead = c.canRead || c.hasCaughtUpWithMajority()
-		if method := c.findCompletedMethod(); method != "" {
+		switch method := c.findCompletedMethod(); {
+		case method != "":
 			c.finish(method)
-		} else if c.tick < c.creationEndTick && c.canCreateCluster() {
+		case c.tick < c.creationEndTick && c.canCreateCluster():
 			c.bootstrapCluster()
-		} else if c.isLossAccepted() {
+		case c.isLossAccepted():
 			c.recordLoss()
-		} else {
+		default:
 			c.copyLog()
 		}
 	}
