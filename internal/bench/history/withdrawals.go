@@ -31,37 +31,30 @@ type Restore struct {
 type Withdrawals struct {
 	restores []*Event
 	purges   []*Event
-	// firstUses holds the start of the first request for each version.
-	firstUses map[string]float64
+	// lastEncodes holds, by version, the start of the latest fetch that waited for an encode.
+	lastEncodes map[string]float64
 }
 
-// AddEvent records a purge, a restore, or the version of a request.
+// AddEvent records a purge, a restore, or an encode.
 func (w *Withdrawals) AddEvent(event *Event) {
 	switch {
 	case event.Restore != nil:
 		w.restores = append(w.restores, event)
 	case event.Purge != nil:
 		w.purges = append(w.purges, event)
-	case event.Fetch != nil:
-		w.recordUse(event.Fetch.Version, event.Start)
-	case event.Demand != nil:
-		w.recordUse(event.Demand.Version, event.Start)
-	}
-}
-
-func (w *Withdrawals) recordUse(version string, at float64) {
-	if w.firstUses == nil {
-		w.firstUses = map[string]float64{}
-	}
-	if firstUse, isUsed := w.firstUses[version]; !isUsed || at < firstUse {
-		w.firstUses[version] = at
+	case event.Fetch != nil && event.Fetch.WasCold && event.Fetch.Digest != "":
+		if w.lastEncodes == nil {
+			w.lastEncodes = map[string]float64{}
+		}
+		w.lastEncodes[event.Fetch.Version] = max(w.lastEncodes[event.Fetch.Version], event.Start)
 	}
 }
 
 // HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the version.
+// Only an encode after the loss shows that a version is newer, because viewers can get their URLs long before they use them.
 func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
-		return event.Restore.IsLoss && event.Start <= at && w.firstUses[stream.Version] < event.End
+		return event.Restore.IsLoss && event.Start <= at && w.lastEncodes[stream.Version] < event.End
 	})
 }
 
