@@ -10,8 +10,12 @@
 The same kind of loss was in three more places, all fixed: "a<b. So c>d" read as a class, LaTeX such as `e^{\pi}` as an override block, and `&copy=2` as a character
 reference. SubStation Alpha styles now follow combined overrides and `\r`.
 
-**Not changed.** MP4 timed text has no bold or italic, which loses no text. A `,1000` fraction or joined WebVTT files are refused with a warning.
+**Not changed.** MP4 timed text has no bold or italic, which loses no text. Joined WebVTT files are refused with a warning.
+
+**Regression.** A later tester (a model) found that the fix showed `{\rAlt}`, `{\ an8}` and `{\fad (1,2)}` as text. Overrides may now have spaces, signs
+and a style name. That name must start with a capital, since `{\rho}` is LaTeX. A time that ends in `,1000` no longer refuses the file: it is read as `,999`.
 
 **Cost.** None.
 
-**Tests.** TestSubRipKeepsTextThatResemblesMarkup, TestCounterBeforeABlankLineIsNoText, TestEventStylesFollowCombinedOverrides.
+**Tests.** TestSubRipKeepsTextThatResemblesMarkup, TestSubRipOverridesAreRemoved, TestFractionRoundedToOneSecondKeepsTheFile,
+TestCounterBeforeABlankLineIsNoText, TestEventStylesFollowCombinedOverrides.

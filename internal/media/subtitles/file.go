@@ -17,6 +17,8 @@ var (
 	timingLine    = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
 	counterLine   = regexp.MustCompile(`^\s*\d+\s*$`)
 	errorLocation = regexp.MustCompile(`^astisub: line \d+`)
+	// fractionReplacer also accepts milliseconds that were rounded up to 1000 without a carry.
+	fractionReplacer = strings.NewReplacer(",1000", ".999", ",", ".")
 	// markupMasker hides cue markup from astisub, which drops some spaces and brackets, and logs some cue text.
 	markupMasker = strings.NewReplacer("&", "&amp;", "<", "&lt;", "-->", "--&amp;gt;", `{\`, "{\x00\\")
 )
@@ -68,7 +70,7 @@ func normalizeLines(text string, isWebVTT bool) *strings.Reader {
 	for index, line := range lines {
 		switch timing := timingLine.FindString(line); {
 		case timing != "":
-			lines[index] = strings.ReplaceAll(timing, ",", ".")
+			lines[index] = fractionReplacer.Replace(timing)
 		case !isWebVTT && isDetachedCounter(original, index):
 			lines[index] = ""
 		case strings.TrimSpace(line) != "":

@@ -16,8 +16,9 @@ const (
 	commonTags = `(?i)<(/?(?:[biu]|em|strong|br))` + tagEnd + `|</?(?:s|span|strike|su[bp]|small|big|r[bpt]|ruby|c|v)` + tagEnd +
 		`|<a href=[^<>\n]*>|</a>|</?(?:font|lang)(?:[ \t.][^<>\n]*)?>|<\d+:[\d:.]+>|` + borrowedOverride
 	// borrowedOverride matches the override blocks that SubRip files borrow from SubStation Alpha, but not the LaTeX of "e^{\pi}".
-	borrowedOverride = `\{\\(?:(?:an?|[bisuq]|be|blur|[xy]?(?:bord|shad)|fs(?:c[xy]|p)?|fr[xyz]?|fa[xy]|fe|k[fo]?)[-\d]` +
-		`|(?:pos|move|org|fade?|i?clip|t)\(|(?:[1-4]?[ac]|alpha)&|fn)[^}]*\}|\{\\(?:[1-4]?c|r|[bisu])(?:\\[^}]*)?\}`
+	borrowedOverride = `\{\\ *(?:(?:an?|[bisupq]|be|blur|[xy]?(?:bord|shad)|fs(?:c[xy]|p)?|fr[xyz]?|fa[xy]|fe|k[fo]?) *[-+.]*\d` +
+		`|(?:pos|move|org|fade?|i?clip|t) *\(|(?:[1-4]?[ac]|alpha)(?:&|[h#][\da-f]{2})|fn|pbo|(?-i:r[A-Z]))[^}]*\}` +
+		`|\{\\(?:[1-4]?c|r|fs|[bisu])(?:\\[^}]*)?\}`
 )
 
 var (

@@ -102,6 +102,24 @@ func TestSubRipKeepsTextThatResemblesMarkup(t *testing.T) {
 	require.Equal(t, "a", cues[0].Text)
 }
 
+func TestSubRipOverridesAreRemoved(t *testing.T) {
+	for _, block := range []string{
+		`{\rAlt}`, `{\ an8}`, `{\fad (1,2)}`, `{\fs 20}`, `{\fs+2}`, `{\blur.5}`, `{\cHFF00FF}`, `{\c#FF00FF}`, `{\fs}`, `{\pbo2}`,
+	} {
+		cues, err := ParseFile(formatCues(block+`x_{\rho} {\rm d}{\ a} {\Rightarrow} {\chi}`, 1))
+		require.NoError(t, err)
+		require.Equal(t, `x_{\rho} {\rm d}{\ a} {\Rightarrow} {\chi}`, cues[0].Text)
+	}
+}
+
+func TestFractionRoundedToOneSecondKeepsTheFile(t *testing.T) {
+	cues, err := ParseFile("1\n00:00:01,1000 --> 00:00:03,1000\n1,1000\n")
+	require.NoError(t, err)
+	require.InDelta(t, 2*time.Second, cues[0].Start, float64(time.Millisecond))
+	require.InDelta(t, 4*time.Second, cues[0].End, float64(time.Millisecond))
+	require.Equal(t, "1,1000", cues[0].Text)
+}
+
 func TestCounterBeforeABlankLineIsNoText(t *testing.T) {
 	for _, lineEnds := range []string{"\n\n", "\n \n\n\n"} {
 		cues, err := ParseFile(strings.ReplaceAll(formatCues("Good morning.", 2)+formatCues("42", 2), "\n00:", lineEnds+"00:"))
