@@ -15,14 +15,20 @@ import (
 	"strings"
 )
 
-// Client calls one gateway. It is safe for concurrent use, and never retries.
+// Client calls a gateway. It is safe for concurrent use. It never retries, except on its FallbackURLs.
 type Client struct {
 	// BaseURL is the scheme and authority of the gateway, such as "http://127.0.0.1:8080".
 	BaseURL string
+	// FallbackURLs lists the other gateways of the cluster. A call moves to the next one after a broken connection, an isolated
+	// response, a busy must window or 1 s of silence. Later calls start at the gateway that has answered.
+	FallbackURLs []string
 	// Token, if set, is sent as a bearer token.
 	Token string
 	// HTTPClient defaults to http.DefaultClient.
 	HTTPClient *http.Client
+
+	// gatewayIndex is 0 for BaseURL, and counts FallbackURLs from 1. Access is atomic; an atomic.Int32 would forbid copies of a Client.
+	gatewayIndex int32
 }
 
 // ListOptions selects a page of titles. The zero value selects the first page.
@@ -76,11 +82,14 @@ func (c *Client) PutDemand(ctx context.Context, sessionID string, demand Demand)
 
 // DeleteSession withdraws the demand of a session.
 func (c *Client) DeleteSession(ctx context.Context, sessionID string) error {
-	response, err := c.sendRequest(ctx, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil, "")
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
+	_, err := callWithFailover(ctx, c, func(ctx context.Context, baseURL string) (struct{}, error) {
+		response, err := c.sendRequest(ctx, baseURL, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil, "")
+		if err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, response.Body.Close()
+	})
+	return err
 }
 
 // GetStatus returns the state of the cluster.
@@ -95,8 +104,8 @@ func (c *Client) ExplainPosition(ctx context.Context, id string, positionSeconds
 }
 
 // sendRequest returns a successful response, whose body the caller closes.
-func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, byteRange string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.BaseURL, "/")+path, bytes.NewReader(body))
+func (c *Client) sendRequest(ctx context.Context, baseURL, method, path string, body []byte, byteRange string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +130,13 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 }
 
 func fetchJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (*Document, error) {
-	response, err := c.sendRequest(ctx, method, path, body, "")
+	return callWithFailover(ctx, c, func(ctx context.Context, baseURL string) (*Document, error) {
+		return fetchJSONFrom[Document](ctx, c, baseURL, method, path, body)
+	})
+}
+
+func fetchJSONFrom[Document any](ctx context.Context, c *Client, baseURL, method, path string, body []byte) (*Document, error) {
+	response, err := c.sendRequest(ctx, baseURL, method, path, body, "")
 	if err != nil {
 		return nil, err
 	}

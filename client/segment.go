@@ -49,6 +49,12 @@ type Segment struct {
 // request until the segment is ready, or fails it with code "busy" within 8 s. For the
 // session of a stock player, which has fetched a playlist and states no demand, that is 90 s.
 func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segment, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, baseURL string) (Segment, error) {
+		return c.getSegmentFrom(ctx, baseURL, request)
+	})
+}
+
+func (c *Client) getSegmentFrom(ctx context.Context, baseURL string, request SegmentRequest) (Segment, error) {
 	query := url.Values{}
 	if request.SessionID != "" {
 		query.Set("session", request.SessionID)
@@ -60,7 +66,7 @@ func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segmen
 	if request.PrefixBytes > 0 {
 		byteRange = "bytes=0-" + strconv.Itoa(request.PrefixBytes-1)
 	}
-	response, err := c.sendRequest(ctx, http.MethodGet, strings.TrimSuffix(request.URL+"?"+query.Encode(), "?"), nil, byteRange)
+	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, strings.TrimSuffix(request.URL+"?"+query.Encode(), "?"), nil, byteRange)
 	if err != nil {
 		return Segment{}, err
 	}
@@ -89,7 +95,13 @@ func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segmen
 
 // GetSegmentDurations returns the duration of each segment of track, from its media playlist.
 func (c *Client) GetSegmentDurations(ctx context.Context, track Track) ([]time.Duration, error) {
-	response, err := c.sendRequest(ctx, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil, "")
+	return callWithFailover(ctx, c, func(ctx context.Context, baseURL string) ([]time.Duration, error) {
+		return c.getSegmentDurationsFrom(ctx, baseURL, track)
+	})
+}
+
+func (c *Client) getSegmentDurationsFrom(ctx context.Context, baseURL string, track Track) ([]time.Duration, error) {
+	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil, "")
 	if err != nil {
 		return nil, err
 	}

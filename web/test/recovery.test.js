@@ -72,6 +72,22 @@ describe("playback", { concurrency: 2 }, () => {
     await seekVideo(page, 100);
     await waitForPosition(page, 100.5);
   });
+
+  test("keeps the rendition of a request that it repeats", async (testContext) => {
+    const page = await createPage(testContext);
+    const videoSegment = /(original|p|aligned)\/\d+\.m4s/;
+    let readyUntil = 0;
+    await page.route(videoSegment, () => {});
+    await page.route(/\/demand$/, (route) => route.fulfill({ json: { ready_until_s: readyUntil, windows: [] } }));
+    const [first] = await Promise.all([page.waitForRequest(videoSegment), page.goto("/?title=film.mkv")]);
+    // From now on hls.js would choose the lowest rendition, as it can when its buffer is almost empty.
+    await page.evaluate(async (moduleUrl) => {
+      Object.defineProperty((await import(moduleUrl)).default.prototype, "nextLoadLevel", { get: () => 0 });
+    }, "/assets/vendor/hls.js");
+    const repeated = page.waitForRequest(videoSegment);
+    readyUntil = 60;
+    assert.equal((await repeated).url(), first.url());
+  });
 });
 
 describe("the player", { concurrency: 2 }, () => {

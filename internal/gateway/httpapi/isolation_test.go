@@ -28,6 +28,8 @@ func (h *harness) requireIsolation(url string) {
 	response := h.sendGet(url, proxyHeader, "forward")
 	require.Equal(h, http.StatusGatewayTimeout, response.Code, url)
 	require.Contains(h, response.Body.String(), `"isolated":true`)
+	require.Empty(h, response.Header().Get("Connection"))
+	require.Equal(h, "close", h.sendGet(url).Header().Get("Connection"))
 }
 
 func TestEveryRetryableErrorOfAnIsolatedGatewayNamesTheIsolation(t *testing.T) {

@@ -106,6 +106,10 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 		closeAfterResponse(writer, request)
 		// Retries then come no more often than if the request had been held.
 		header.Set("Retry-After", strconv.Itoa(int(viewer.RequestTimeout.Seconds())))
+	case isIsolated:
+		// A TCP load balancer, or a DNS name of several gateways, can move only a new connection.
+		closeAfterResponse(writer, request)
+		header.Set("Retry-After", "1")
 	case status >= http.StatusInternalServerError:
 		header.Set("Retry-After", "1")
 	case status == http.StatusUnauthorized:

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/internal/wait"
+)
+
+// A gateway holds a request during an encode, so only a second request shows that it is silent.
+// The sum of both durations leaves 2 s of a must segment's deadline.
+const healthCheckInterval, healthCheckTimeout = 400 * time.Millisecond, 600 * time.Millisecond
+
+// silentGatewayError ends a call to a gateway that fails a health check while gateway number responsiveIndex passes one.
+type silentGatewayError struct {
+	baseURL         string
+	responsiveIndex int
+}
+
+func (e silentGatewayError) Error() string {
+	return fmt.Sprintf("gateway %s did not answer a health check within %s", e.baseURL, healthCheckTimeout)
+}
+
+// callWithFailover returns the first result of call that another gateway would not improve, or else the last response of a gateway.
+func callWithFailover[Result any](
+	ctx context.Context, c *Client, call func(ctx context.Context, baseURL string) (Result, error),
+) (result Result, err error) {
+	if len(c.FallbackURLs) == 0 {
+		return call(ctx, c.BaseURL)
+	}
+	baseURLs := append([]string{c.BaseURL}, c.FallbackURLs...)
+	firstIndex := atomic.LoadInt32(&c.gatewayIndex)
+	index, hasResponse := int(firstIndex)%len(baseURLs), false
+	for range baseURLs {
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		go c.detectSilence(attemptContext, cancel, baseURLs, index)
+		attemptResult, attemptErr := call(attemptContext, baseURLs[index])
+		cancel(nil)
+		if !needsFailover(attemptResult, attemptErr) {
+			atomic.CompareAndSwapInt32(&c.gatewayIndex, firstIndex, int32(index))
+			return attemptResult, attemptErr
+		}
+		if ctx.Err() != nil {
+			return attemptResult, attemptErr
+		}
+		_, isProblem := errors.AsType[*Problem](attemptErr)
+		if isResponse := isProblem || attemptErr == nil; isResponse || !hasResponse {
+			result, err, hasResponse = attemptResult, attemptErr, isResponse
+		}
+		index = (index + 1) % len(baseURLs)
+		if silence, isSilent := errors.AsType[silentGatewayError](context.Cause(attemptContext)); isSilent {
+			index = silence.responsiveIndex
+		}
+	}
+	return result, err
+}
+
+// needsFailover reports whether the outcome of a call shows a fault of its gateway.
+func needsFailover(result any, err error) bool {
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		return problem.IsIsolated || problem.Code == "" && problem.Status >= http.StatusInternalServerError
+	}
+	// Overload never makes a must window busy.
+	if demand, isDemand := result.(*DemandResult); isDemand && err == nil {
+		for _, window := range demand.Windows {
+			if window.Tier == TierMust && window.Status == StatusBusy {
+				return true
+			}
+		}
+	}
+	return err != nil && !errors.Is(err, ErrDigestMismatch)
+}
+
+// detectSilence runs until ctx ends. It keeps the call to baseURLs[index] if the other gateways are as slow.
+func (c *Client) detectSilence(ctx context.Context, cancel context.CancelCauseFunc, baseURLs []string, index int) {
+	for wait.Sleep(ctx, healthCheckInterval) == nil {
+		// A gateway that shuts down refuses connections, and still completes its requests.
+		if !errors.Is(c.checkHealth(ctx, baseURLs[index], "/healthz"), context.DeadlineExceeded) {
+			continue
+		}
+		for otherIndex, otherURL := range baseURLs {
+			go func() {
+				if otherIndex != index && c.checkHealth(ctx, otherURL, "/readyz") == nil {
+					cancel(silentGatewayError{baseURL: baseURLs[index], responsiveIndex: otherIndex})
+				}
+			}()
+		}
+	}
+}
+
+func (c *Client) checkHealth(ctx context.Context, baseURL, path string) error {
+	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+	defer cancel()
+	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, path, nil, "")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func respondWith(status int, body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(status)
+		_, _ = io.WriteString(writer, body)
+	}
+}
+
+func blockUntilDisconnect(_ http.ResponseWriter, request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+}
+
+func abortConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+var (
+	respondAsHealthy  = respondWith(http.StatusOK, `{"ready_until_s": 6}`)
+	respondAsIsolated = respondWith(http.StatusServiceUnavailable, `{"code": "busy", "isolated": true}`)
+)
+
+func TestClientLeavesAGatewayThatCannotServe(t *testing.T) {
+	t.Parallel()
+	for name, handler := range map[string]http.HandlerFunc{
+		"isolated":          respondAsIsolated,
+		"busy must window":  respondWith(http.StatusOK, `{"windows": [{"tier": "must", "status": "busy"}]}`),
+		"proxy error":       respondWith(http.StatusBadGateway, "<html>"),
+		"broken connection": abortConnection,
+		"silent":            blockUntilDisconnect,
+		"silent within a body": func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var statementCount atomic.Int32
+			api := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodPut {
+					statementCount.Add(1)
+				}
+				handler(writer, request)
+			})
+			api.FallbackURLs = []string{newTestClient(t, handler).BaseURL, newTestClient(t, respondAsHealthy).BaseURL}
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			for range 2 {
+				result, err := api.PutDemand(ctx, "session", Demand{Title: "film"})
+				require.NoError(t, err)
+				require.Equal(t, 6.0, result.ReadyUntilSeconds)
+			}
+			require.LessOrEqual(t, statementCount.Load(), int32(1))
+		})
+	}
+}
+
+func TestClientStaysOnAGatewayThatIsBusy(t *testing.T) {
+	api := newTestClient(t, respondWith(http.StatusServiceUnavailable, `{"code": "busy", "waiting": true}`))
+	api.FallbackURLs = []string{newTestClient(t, respondAsHealthy).BaseURL}
+	_, err := api.GetTitle(t.Context(), "film")
+	require.ErrorContains(t, err, "503 busy")
+}
+
+func TestClientWaitsForASlowGatewayIfNoOtherIsReady(t *testing.T) {
+	t.Parallel()
+	api := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(2*healthCheckInterval + healthCheckTimeout)
+		respondAsHealthy(writer, request)
+	})
+	api.FallbackURLs = []string{newTestClient(t, blockUntilDisconnect).BaseURL, newTestClient(t, respondAsIsolated).BaseURL}
+	_, err := api.GetTitle(t.Context(), "film")
+	require.NoError(t, err)
+}
+
+func TestClientReturnsTheProblemIfNoGatewayCanServe(t *testing.T) {
+	api := newTestClient(t, respondAsIsolated)
+	api.FallbackURLs = []string{newTestClient(t, abortConnection).BaseURL}
+	var problem *Problem
+	require.ErrorAs(t, api.DeleteSession(t.Context(), "session"), &problem)
+	require.True(t, problem.IsIsolated)
+}
