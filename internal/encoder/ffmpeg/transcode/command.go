@@ -81,6 +81,7 @@ func (j *Job) pipeOutput(ctx context.Context, command process.Command) func(io.W
 // computePriority orders the encodes that compete for a core, also those of
 // different workers on one machine. The range is moderate, because a job can
 // become urgent while it runs and an unprivileged process cannot lower niceness.
+// Beside one busy process, niceness 4 gets 29% of a core, and 14 gets 4%.
 func (j *Job) computePriority() resident.Priority {
 	switch {
 	case runtime.NumCPU() == 1:
@@ -88,7 +89,9 @@ func (j *Job) computePriority() resident.Priority {
 	case j.IsBlocking:
 		return 0
 	case j.Tier == demand.Must:
-		return 10
+		return 2
+	case j.Tier == demand.Soon:
+		return 4
 	default:
 		return 14
 	}
