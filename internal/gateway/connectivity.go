@@ -9,6 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/peercache"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/worker/workerclient"
 )
 
 const (
@@ -43,7 +44,8 @@ func startConnectivity(
 
 // startContacts follows the gateway's contact with the other roles until ctx is done. group can be nil.
 func startContacts(
-	ctx context.Context, components *sync.WaitGroup, store httpapi.Store, schedulers schedulerStates, group *peercache.Group,
+	ctx context.Context, components *sync.WaitGroup, store httpapi.Store, schedulers schedulerStates,
+	workers *workerclient.Pool, group *peercache.Group,
 ) httpapi.Contacts {
 	exchangeContact := func(bool) bool { return false }
 	if group != nil {
@@ -54,6 +56,10 @@ func startContacts(
 		GetSchedulerContext: startConnectivity(ctx, components, httpapi.ErrNoScheduler, schedulers.HasReachableScheduler),
 		GetSchedulerLinkContext: startConnectivity(ctx, components, httpapi.ErrNoScheduler,
 			newSchedulerLinkCheck(schedulers, exchangeContact)),
+		GetWorkerLinkContext: startConnectivity(ctx, components, httpapi.ErrNoWorker, func() bool {
+			// The schedulers list their last worker even while it is silent, but then refuse demand.
+			return workers.CheckContact() || !schedulers.HasAcceptingScheduler()
+		}),
 	}
 }
 

@@ -110,8 +110,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
 	defer resolver.Close()
-	contacts := startContacts(componentContext, &components, config.Store, router, group)
 	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
+	contacts := startContacts(componentContext, &components, config.Store, router, workers, group)
 	go monitor.WatchSource(componentContext, config.Catalog)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
 	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })

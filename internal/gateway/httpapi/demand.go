@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/client"
@@ -97,7 +98,7 @@ func (s *server) applyStatement(
 			result.Waiting.RetryAfterSeconds = sessions.ComputeRetryDelay(sessionWait, maxAdmissionRetryDelay).Seconds()
 		}
 	}
-	result.Windows, result.ReadyUntilSeconds = s.reportWindows(&statement, intervals), convertToSeconds(readyEnd)
+	result.Windows, result.ReadyUntilSeconds = s.reportWindows(&statement, tracks, intervals), convertToSeconds(readyEnd)
 }
 
 func (s *server) deleteSession(c *call) error {
@@ -228,10 +229,15 @@ func (s *server) findReadyEnd(
 	return timeline.GetStart(failpoint.ChooseValue(failpoint.ReadyOffByOne, index, index+1))
 }
 
-func (s *server) reportWindows(statement *viewer.Statement, intervals []viewer.Interval) []client.WindowStatus {
+func (s *server) reportWindows(statement *viewer.Statement, tracks []segment.Track, intervals []viewer.Interval) []client.WindowStatus {
 	scheduler, store := demand.Backpressure{}, s.Store.GetBackpressure()
 	if len(statement.Tracks) > 0 {
 		scheduler = s.Schedulers.GetBackpressure(statement.Title.TitleHash)
+	}
+	if s.GetWorkerLinkContext().Err() != nil && slices.ContainsFunc(tracks, segment.Track.IsCopied) {
+		for tier := range scheduler.IsBusy {
+			scheduler.IsBusy[tier] = true
+		}
 	}
 	windows := make([]client.WindowStatus, len(intervals))
 	for offset, interval := range intervals {

@@ -18,6 +18,9 @@ var errRequestTimeout = errors.New("the request could not be served")
 // ErrNoScheduler fails the requests that need an encode, if another gateway may serve them.
 var ErrNoScheduler = problem.Errorf(problem.Busy, "this gateway reaches no scheduler: try another gateway")
 
+// ErrNoWorker fails the requests that need a remux, if another gateway may serve them.
+var ErrNoWorker = problem.Errorf(problem.Busy, "this gateway reaches no worker: try another gateway")
+
 // getContext starts the timer of the request timeout on first use: a cached segment needs none.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {
@@ -74,10 +77,16 @@ func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extra
 	if c.hasLastResort() {
 		schedulers = s.GetSchedulerContext()
 	}
-	ctx, cancel := c.getContext(), c.cancel
-	stopWatching := context.AfterFunc(schedulers, func() { cancel(ErrNoScheduler) })
-	context.AfterFunc(ctx, func() { stopWatching() })
+	c.cancelAfter(schedulers, ErrNoScheduler)
 	return nil
+}
+
+// cancelAfter ends the call with cause when contact, a result of Contacts, ends.
+func (c *call) cancelAfter(contact context.Context, cause error) {
+	ctx := c.getContext()
+	cancel := c.cancel
+	stopWatching := context.AfterFunc(contact, func() { cancel(cause) })
+	context.AfterFunc(ctx, func() { stopWatching() })
 }
 
 // releaseHold ends the demand of a held request, unless a retry is likely to follow.

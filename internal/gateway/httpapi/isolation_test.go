@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -121,5 +122,24 @@ func TestAuthorizationOfAStockPlayerEndsBeforeTheTimeoutOfAProxy(t *testing.T) {
 		h.catalog.setRevision(unprobed.ID, unprobed.Revision)
 		h.requireProblem(h.sendGet(formatTrackURL(unprobed, "0.m4s?session=minted_1"), proxyHeader, proxyAuthorize), 503, "busy")
 		require.Equal(h, viewer.RequestTimeout, time.Since(startedAt))
+	})
+}
+
+func TestViewersOfOriginalsLeaveAGatewayThatReachesNoWorker(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		h.requireIsolation(formatFilmURL("original/1.m4s"))
+		require.Contains(h, h.sendGet("/v1/status").Body.String(), "reaches no worker")
+		for rendition, expected := range map[string]string{"original": client.StatusBusy, "720p": client.StatusAccepted} {
+			result := decodeResponse[client.DemandResult](h, h.putDemand(`"position_s": 0, "rendition": "`+rendition+`"`))
+			require.Equal(h, expected, result.Windows[0].Status, rendition)
+		}
+		stockURL := formatFilmURL("original/2.m4s?session=minted_1")
+		require.Equal(h, http.StatusGatewayTimeout, h.sendGet(stockURL, proxyHeader, proxyForwardWithFailover).Code)
+		require.Equal(h, http.StatusOK, h.sendGet(stockURL).Code, "a stock player without another gateway stays held")
+	}, func(config *Config) {
+		workers, loseWorkers := context.WithCancel(context.Background())
+		loseWorkers()
+		config.GetWorkerLinkContext = func() context.Context { return workers }
 	})
 }

@@ -38,6 +38,11 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if !title.IsReady(key.Track, key.Index) {
 		c.heldAt = time.Now()
 	}
+	// A stock player may stop at the first refusal, so it stays held unless there is another gateway.
+	canMove := !c.isStockPlayer || c.hasLastResort() || c.request.Header[proxyHeader] == nil && s.View.CountPeers() > 0
+	if canMove && (!c.heldAt.IsZero() || title.HasDigestRecords()) {
+		c.cancelAfter(s.GetWorkerLinkContext(), ErrNoWorker)
+	}
 	timeline := manifest.GetTimeline(track)
 	return title.FetchCopied(c.getContext(), key, s.newRemux(c.titleID, key, timeline, func(current segment.TitleRef) {
 		start := timeline.GetStart(key.Index + 1)

@@ -57,12 +57,17 @@ var statusByCode = map[problem.Code]int{
 	problem.StoreFull:         http.StatusInsufficientStorage,
 }
 
+// isPartialIsolation reports whether err means that the gateway lacks a role that ready segments do not need.
+func isPartialIsolation(err error) bool {
+	return errors.Is(err, ErrNoScheduler) || errors.Is(err, ErrNoWorker)
+}
+
 // findCause returns the reason for a retryable err, which a component that was only cancelled cannot know.
 func (c *call) findCause(err error) error {
 	_, isPublic := errors.AsType[*problem.Error](err)
 	switch {
 	case isPublic && statusByCode[problem.GetCode(err)] < http.StatusInternalServerError:
-	case errors.Is(err, ErrNoScheduler):
+	case isPartialIsolation(err):
 	case c.cluster.Err() != nil || errors.Is(err, storeview.ErrCutOff):
 		return ErrIsolated
 	case !isPublic && c.ctx != nil && problem.GetCode(context.Cause(c.ctx)) == problem.Busy:
@@ -85,16 +90,16 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	}
 	s.counters.problems[code].Add(1)
 	status, header := statusByCode[code], writer.Header()
-	isIsolated := errors.Is(err, ErrIsolated) || errors.Is(err, ErrNoScheduler)
+	isIsolated := errors.Is(err, ErrIsolated) || isPartialIsolation(err)
 	if isIsolated && request.Header[proxyHeader] != nil {
 		status = http.StatusGatewayTimeout // nginx chooses whether to try another gateway by the status alone.
-		if errors.Is(err, ErrNoScheduler) && request.Header.Get(proxyHeader) == proxyForwardWithFailover {
+		if isPartialIsolation(err) && request.Header.Get(proxyHeader) == proxyForwardWithFailover {
 			header.Set("X-Accel-Redirect", lastResortLocation) // nginx follows it only if no gateway is left to try.
 		}
 	}
 	header.Set("Content-Type", "application/problem+json")
 	header["Cache-Control"] = cacheNever
-	if status >= http.StatusInternalServerError && code != problem.Busy {
+	if status >= http.StatusInternalServerError && code != problem.Busy || errors.Is(err, ErrNoWorker) {
 		s.Monitor.RecordServerError(err)
 	}
 	waiting, isWaiting := errors.AsType[waitingError](err)

@@ -60,6 +60,8 @@ type Contacts struct {
 	GetSchedulerContext func() context.Context
 	// GetSchedulerLinkContext does so only while another gateway reaches one.
 	GetSchedulerLinkContext func() context.Context
+	// GetWorkerLinkContext ends with ErrNoWorker when the gateway reaches none of the workers that the schedulers do.
+	GetWorkerLinkContext func() context.Context
 }
 
 // Config holds the components behind the API.

@@ -105,6 +105,9 @@ func (t *Title) ListReady(track segment.Track) segment.IndexSet {
 // HasFailures reports whether a scheduler has reported a failure in this title.
 func (t *Title) HasFailures() bool { return t.hasFailures.Load() }
 
+// HasDigestRecords reports whether a ready segment of this title has needed a remux.
+func (t *Title) HasDigestRecords() bool { return t.hasDigestRecords.Load() }
+
 // GetCached returns the object at key if it can be served without waiting, or nil.
 func (t *Title) GetCached(key segment.Key) *Object {
 	if !t.isLive.Load() || t.view.isCutOff() {

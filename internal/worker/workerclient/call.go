@@ -176,5 +176,9 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 		}
 		defer member.callPermits.Release(c.key.Title, 1)
 	}
-	return workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
+	response, err := workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
+	if err == nil {
+		c.pool.silentCheckCount.Store(0)
+	}
+	return response, err
 }

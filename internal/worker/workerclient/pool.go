@@ -43,6 +43,8 @@ type Pool struct {
 	meanLatency                      atomic.Int64
 	remuxHedging, replacementHedging hedge.Policy
 	probes                           singleflight.Group
+	// silentCheckCount is the number of calls of CheckContact since the last response of any worker.
+	silentCheckCount atomic.Int64
 	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others, while there are any.
 	failedWorkers *otter.Cache[segment.Key, []*worker]
 
