@@ -1,10 +1,15 @@
-# Brief viewers sustain an overload at 75% load (open)
+# Brief viewers sustained an overload at 75% load (partly open)
 
 - **Found by** a check of [bug-vanished-viewers-block-admission](bug-vanished-viewers-block-admission.md). Its reproduction failed in 1 of 4
-  complete runs on a shared machine, with 81 of 168 viewers late. The trigger of that run is unknown.
-- **Symptom:** on 4 workers, 3.75 viewers a second each watch 2.2 s. After all workers pause for 7 s, 63 sessions still wait 30 s later,
-  or 22 if they leave with DELETE. Without the pause nobody waits.
-- **Probable cause:** under overload, a session is charged as one that stays: with a reserve, and for 3 s after its end. Admissions come in
-  batches, each of which makes the queue lag and stops further ones. So fewer sessions are admitted than arrive, with about 1.4 of 4 slots charged.
-  The first in the queue have often left, which a scheduler learns only after 10 s.
-- **Failed attempt:** freeing the charge of a silent session at once, instead of after 3 s, left 233 of 262 viewers late, against 232.
+  runs on a shared machine, with 81 of 168 viewers late. Any overload was permanent in that workload; what started that one is unknown.
+- **Symptom:** on 4 workers, 3.75 viewers a second each watch 2.2 s. After all workers paused for 7 s, 63 sessions still waited 30 s later.
+  In simulation the queue never ended.
+- **Cause:** the margins of an overload assume that sessions stay: a reserve, 3 s before freed capacity is reused, and the load of seeks.
+  Look-ahead that nobody would play also made the queue lag, which stops admissions. So fewer sessions were admitted than arrived.
+- **Fix:** while a scheduler's admitted sessions are all replaced within 10 or 30 s, those margins do not apply, and the backlog of must work paces admissions.
+- **Open:** the queue now shrinks, from 18 sessions 5 s after the outage to 12 after 30 s and none after 80 s. In a run of 41 s the workers were busy throughout,
+  90% of the time with must work. On that loaded machine a viewer cost about 0.93 s instead of 0.8 s, which leaves little to drain the queue.
+- **Failed attempts:** freeing the charge of a silent session at once changed nothing. Without only the reserve and the 3 s, batches of admissions kept
+  the queue lagging. Subtracting revocations from `Totals.Admitted` let two schedulers each fill the capacity, so turnover has its own counter.
+- **Cost:** if long sessions follow brief ones, they are admitted up to 95% without a margin for seeks. Not measured.
+- **Test:** `TestBriefViewersDoNotSustainAnOverload` in internal/bench/policy. `brief_viewers_sustain_overload` shows what is open.

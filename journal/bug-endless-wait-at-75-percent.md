@@ -18,4 +18,5 @@
   | `linear-arrivals`, `--hardware ffmpeg` | 0% | **1.8%**, and 9.7% at worst | 0.52 | 0.76 |
 
   In the last row one session is about a third of the capacity, its title's cost is unknown at its admission, and nobody leaves.
+  [A later fix](bug-costly-title-overloads-small-cluster.md) removes that cost.
 - **Test:** `TestNobodyWaitsBelowCapacityOnASmallClusterWithPreroll` in internal/bench/policy.

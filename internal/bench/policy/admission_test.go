@@ -225,20 +225,67 @@ func TestNobodyWaitsBelowCapacityOnASmallClusterWithPreroll(t *testing.T) {
 	}
 }
 
+func buildVanishingViewers(t *testing.T, arrivalSeconds, watchSeconds, arrivalRate float64) *trace.Trace {
+	var lines []trace.Line
+	for index := range int(arrivalSeconds * arrivalRate) {
+		startSeconds := float64(index) / arrivalRate
+		lines = append(lines, createSession(index, startSeconds, startSeconds+watchSeconds, index, 0)...)
+		lines[len(lines)-1].End = trace.EndVanish
+	}
+	return buildTrace(t, lines)
+}
+
 func TestViewersWhoVanishKeepNobodyWaiting(t *testing.T) {
 	for watchSeconds, arrivalRate := range map[float64]float64{0.5: 5.6, 2.2: 4.2, 6.5: 2.8} {
 		config, _ := buildCheckedConfig(t, 4, 2)
 		forbidWaiting(t, &config)
 		config.Cluster.Encoder.FakeCost = 200 * time.Millisecond
-		var lines []trace.Line
-		for index := range int(60 * arrivalRate) {
-			startSeconds := float64(index) / arrivalRate
-			lines = append(lines, createSession(index, startSeconds, startSeconds+watchSeconds, index, 0)...)
-			lines[len(lines)-1].End = trace.EndVanish
-		}
-		config.Trace = buildTrace(t, lines)
+		config.Trace = buildVanishingViewers(t, 60, watchSeconds, arrivalRate)
 		result := simulate(t, config)
 		require.InDelta(t, 0.85, result.PeakLoad, 0.05)
 		requireNoneLate(t, result)
+	}
+}
+
+func TestBriefViewersDoNotSustainAnOverload(t *testing.T) {
+	t.Parallel()
+	for watchSeconds, arrivalRate := range map[float64]float64{0.5: 5, 2.2: 3.75, 6.5: 2.5, 14.5: 1.5} {
+		config, _ := buildCheckedConfig(t, 4, 2, "pause:1:30s:7s")
+		var elapsedSeconds, lastWaitSeconds int
+		var err error
+		config.NewPolicy, err = Config{Name: Deadline, SchedulerCount: 2, OnCharged: func(_ float64, waitingCount int64) {
+			if elapsedSeconds++; waitingCount > 0 {
+				lastWaitSeconds = elapsedSeconds
+			}
+		}}.GetConstructor()
+		require.NoError(t, err)
+		config.Cluster.Encoder.FakeCost = 200 * time.Millisecond
+		config.Trace = buildVanishingViewers(t, 100, watchSeconds, arrivalRate)
+		require.InDelta(t, 0.75, simulate(t, config).PeakLoad, 0.03)
+		assert.Less(t, lastWaitSeconds, 67, "viewers watch for %g s", watchSeconds)
+	}
+}
+
+func TestATitleThatCostsFarMoreThanItsEstimateDoesNotOverloadASmallCluster(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 29, 36, 39} {
+		config, _ := buildCheckedConfig(t, 3, 2)
+		require.NoError(t, config.ApplyHardware("ffmpeg"))
+		fitWorkload(t, &config, workload.Config{Name: "linear-arrivals", Duration: 4 * time.Minute, Seed: seed}, 1.5)
+		assert.Less(t, simulate(t, config).RebufferRatio, 0.01, "seed %d", seed)
+	}
+}
+
+func TestFastArrivalsAreNotLateOnASmallClusterWithPreroll(t *testing.T) {
+	t.Parallel()
+	for workerCount, viewerCount := range map[int]int{2: 3, 3: 5, 6: 10} {
+		config, _ := buildCheckedConfig(t, workerCount, 2)
+		config.Cluster.Encoder.FakeGOPs = []time.Duration{4 * time.Second}
+		var lines []trace.Line
+		for index := range viewerCount {
+			lines = append(lines, createSession(index, 15+3*float64(index), 100, index, 0)...)
+		}
+		config.Trace = buildTrace(t, lines)
+		require.NoError(t, findLateWaits(t, config), "%d workers", workerCount)
 	}
 }

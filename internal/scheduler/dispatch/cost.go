@@ -35,6 +35,7 @@ type costModel struct {
 	stragglerRatio average.Moving
 	// workerSamples keeps the mean of the workers' factors at 1.
 	workerSamples average.Moving
+	overrun       overrun
 }
 
 // newCostModel returns a model with initial estimates, which the first sample replaces.

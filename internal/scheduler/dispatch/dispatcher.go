@@ -239,10 +239,12 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		slotCount = d.reachedSlotCount // Workers that wait for the store are not scarce.
 	}
 	d.ledger.Tick(ledger.Conditions{
-		Capacity:      ledger.Load{ledger.Workers: float64(slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
-		SegmentCost:   time.Duration(d.costs.getUnitCost() * (1 - d.costs.remuxShare.Mean)),
-		IsLagging:     d.planner.getQueueSlack() < 2*spareSlack,
-		IdleSlotCount: d.pool.countIdleSlots(),
+		Capacity:          ledger.Load{ledger.Workers: float64(slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
+		SegmentCost:       time.Duration(d.costs.getUnitCost() * (1 - d.costs.remuxShare.Mean)),
+		IsLagging:         d.planner.getQueueSlack() < 2*spareSlack,
+		HasQueuedMustWork: d.queue.hasQueuedLongerThan(demand.MustDeadline / 3),
+		IdleSlotCount:     d.pool.countIdleSlots(),
+		OverrunSlots:      d.costs.overrun.getSlots(now),
 	})
 	d.queue.detectOverload()
 	d.detectSaturation()

@@ -43,6 +43,7 @@ func (t *leaseTable) checkWorkers() {
 			if held.nextIndex+1 < held.Segments.End && t.now-held.progressedAt > held.Cost && held.dueAt < t.now {
 				t.titles.scheduleRescan(held.track.title, t.now)
 			}
+			t.costs.recordOverrun(t.now, held)
 			if t.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
 			}

@@ -237,6 +237,9 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 	if needed.index > held.nextIndex {
 		if held.Tier != demand.Must {
 			remaining += min(t.now-held.progressedAt, held.Cost) // It may have been suspended all that time.
+			if t.planner.isBurst() && t.now-held.progressedAt > held.Cost {
+				remaining -= t.planner.getQueueSlack() // It resumes no sooner than a new claim starts.
+			}
 		}
 		return t.planner.isWorthRestart(needed, remaining)
 	}

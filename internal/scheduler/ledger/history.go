@@ -24,7 +24,8 @@ type sample struct {
 	totals                      Totals
 	used, capacity, ownAdmitted Load
 	// measuredSlots is the number of busy slots.
-	measuredSlots float64
+	measuredSlots                   float64
+	ownChargedSlots, unrevokedSlots float64
 }
 
 // history holds the samples of the last loadPeriod.
@@ -73,4 +74,13 @@ func (h *history) findMeasuredPeak() float64 {
 		peak = max(peak, past.measuredSlots-past.totals.Admitted[Workers])
 	}
 	return peak
+}
+
+// hasFullTurnover reports whether the scheduler's charges that began within period, and those that ended, each
+// exceed minSlots and the charged slots. The mean session is then shorter than period.
+func (h *history) hasFullTurnover(period time.Duration, minSlots float64) bool {
+	first, last := h.getSample(int(period/claim.TickInterval)-1), h.getSample(0)
+	admitted := last.unrevokedSlots - first.unrevokedSlots
+	ended := first.ownChargedSlots + admitted - last.ownChargedSlots
+	return min(admitted, ended) > max(first.ownChargedSlots, last.ownChargedSlots, minSlots)
 }

@@ -55,6 +55,10 @@ type Ledger struct {
 	isLoadUnknown bool
 	// hasPreroll means that any Charge has had HasPreroll, so that even settled charges can be too low.
 	hasPreroll bool
+	// briefTicks counts down from recentPeriod after the admitted sessions were brief.
+	briefTicks int
+	// unrevokedSlots is own.Totals.Admitted without the admissions that were revoked.
+	unrevokedSlots float64
 	// excessTicks counts the consecutive ticks at which the admitted sessions alone were an overload.
 	excessTicks int
 	keptShare   float64
@@ -96,8 +100,12 @@ type Conditions struct {
 	SegmentCost time.Duration
 	// IsLagging means that the queue has no slack left. Short claims and parts then cost more than the charges say.
 	IsLagging bool
+	// HasQueuedMustWork means that a must segment has waited a third of its deadline for a claim.
+	HasQueuedMustWork bool
 	// IdleSlotCount excludes background work, which also serves the admitted sessions.
 	IdleSlotCount int
+	// OverrunSlots is load that the charges omit, as an unfinished encode has shown.
+	OverrunSlots float64
 }
 
 // Tick must be called every claim.TickInterval.
@@ -109,10 +117,12 @@ func (l *Ledger) Tick(conditions Conditions) {
 	}
 	l.history.addSample(sample{
 		totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
-		measuredSlots: capacity[Workers] - float64(conditions.IdleSlotCount),
+		measuredSlots:   capacity[Workers] - float64(conditions.IdleSlotCount),
+		ownChargedSlots: l.own.Charged[Workers], unrevokedSlots: l.unrevokedSlots,
 	})
 	l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
 	l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
+	l.detectBriefSessions()
 	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
@@ -170,7 +180,7 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 
 // isPromised reports whether P4 covers the load of sums. An allowance for errors would make it an overload on a small cluster.
 func (l *Ledger) isPromised(sums Sums) bool {
-	offered := sums.Charged.Add(sums.Waiting)
+	offered := sums.Charged.Add(sums.Waiting).Add(Load{Workers: l.conditions.OverrunSlots})
 	if l.IsOverloaded() {
 		if l.isAnySchedulerLagging() {
 			return false
@@ -205,6 +215,9 @@ func (l *Ledger) computeSeekLoad() Load {
 
 // ComputeFreeCapacity returns what all schedulers together can give out under overload.
 func (l *Ledger) ComputeFreeCapacity() Load {
+	if l.briefTicks > 0 && !l.isLoadUnknown {
+		return l.computeCapacityForBriefSessions()
+	}
 	hasIdleSlots := float64(l.conditions.IdleSlotCount) > (1-targetUtilization)*l.capacity[Workers]
 	if l.isLoadUnknown || l.isAnySchedulerLagging() && !hasIdleSlots {
 		return Load{}
@@ -247,6 +260,7 @@ func (l *Ledger) admitOnArrival(account *Account) bool {
 func (l *Ledger) admitAccount(account *Account) {
 	l.setState(account, demand.Admitted)
 	l.addToTotals(Totals{Admitted: account.charge.Load})
+	l.unrevokedSlots += account.charge.Load[Workers]
 	if !account.isInterrupted() {
 		l.ensureGateway(account.charge.Gateway).credit--
 	}

@@ -10,6 +10,7 @@ func (l *Ledger) revokeProvisionalAdmissions() {
 		latest := l.provisional[0].Value
 		if latest.node.Remove(); latest.charge.NeedsAdmission && !latest.holder.HasVideo() {
 			l.enqueueAccount(latest)
+			l.unrevokedSlots -= latest.charge.Load[Workers]
 		}
 	}
 }
