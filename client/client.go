@@ -27,8 +27,8 @@ type Client struct {
 	// HTTPClient defaults to http.DefaultClient.
 	HTTPClient *http.Client
 
-	// gatewayIndex is 0 for BaseURL, and counts FallbackURLs from 1. Access is atomic; an atomic.Int32 would forbid copies of a Client.
-	gatewayIndex int32
+	// gatewayIndex is 0 for BaseURL, and counts FallbackURLs from 1.
+	gatewayIndex int32 //nolint:modernize // With an atomic.Int32, go vet would reject the programs that copy a Client.
 }
 
 // ListOptions selects a page of titles. The zero value selects the first page.
@@ -104,7 +104,9 @@ func (c *Client) ExplainPosition(ctx context.Context, id string, positionSeconds
 }
 
 // sendRequest returns a successful response, whose body the caller closes.
-func (c *Client) sendRequest(ctx context.Context, baseURL, method, path string, body []byte, byteRange string) (*http.Response, error) {
+func (c *Client) sendRequest(
+	ctx context.Context, baseURL, method, path string, body []byte, byteRange string,
+) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

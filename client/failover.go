@@ -26,7 +26,7 @@ func (e silentGatewayError) Error() string {
 	return fmt.Sprintf("gateway %s did not answer a health check within %s", e.baseURL, healthCheckTimeout)
 }
 
-// callWithFailover returns the first result of call that another gateway would not improve, or else the last response of a gateway.
+// callWithFailover returns the first result of call that another gateway would not improve, or else the last response.
 func callWithFailover[Result any](
 	ctx context.Context, c *Client, call func(ctx context.Context, baseURL string) (Result, error),
 ) (result Result, err error) {

@@ -66,7 +66,8 @@ func (c *Client) getSegmentFrom(ctx context.Context, baseURL string, request Seg
 	if request.PrefixBytes > 0 {
 		byteRange = "bytes=0-" + strconv.Itoa(request.PrefixBytes-1)
 	}
-	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, strings.TrimSuffix(request.URL+"?"+query.Encode(), "?"), nil, byteRange)
+	target := strings.TrimSuffix(request.URL+"?"+query.Encode(), "?")
+	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, target, nil, byteRange)
 	if err != nil {
 		return Segment{}, err
 	}

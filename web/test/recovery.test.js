@@ -57,7 +57,9 @@ describe("playback", { concurrency: 2 }, () => {
     await seekVideo(page, 100);
     await waitForVideo(page, "!video.seeking && video.textTracks[0].activeCues?.length");
   });
+});
 
+describe("a request without a response", { concurrency: 2 }, () => {
   test("repeats a request that a silent gateway holds", async (testContext) => {
     const page = await createPage(testContext);
     await page.goto("/?title=film.mkv&quality=360p");

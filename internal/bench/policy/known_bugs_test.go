@@ -90,7 +90,8 @@ func TestMildOverloadDoesNotStallPlayingViewers(t *testing.T) {
 
 func TestALatePauseOfOneOfTwoWorkersMakesNoSegmentLate(t *testing.T) {
 	t.Parallel()
-	replayed := parseTrace(t, `{"at_s": 2, "viewer": 1, "title": "synthetic-9", "position_s": 7.5, "rendition": "1080p", "rate": 0.25}
+	replayed := parseTrace(t,
+		`{"at_s": 2, "viewer": 1, "title": "synthetic-9", "position_s": 7.5, "rendition": "1080p", "rate": 0.25}
 		{"at_s": 12, "viewer": 1}`)
 	config := buildConfig(t, replayed, Config{Name: Deadline, SchedulerCount: 1}, 2)
 	require.NoError(t, findLateWaits(t, config))

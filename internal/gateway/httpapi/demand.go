@@ -229,7 +229,9 @@ func (s *server) findReadyEnd(
 	return timeline.GetStart(failpoint.ChooseValue(failpoint.ReadyOffByOne, index, index+1))
 }
 
-func (s *server) reportWindows(statement *viewer.Statement, tracks []segment.Track, intervals []viewer.Interval) []client.WindowStatus {
+func (s *server) reportWindows(
+	statement *viewer.Statement, tracks []segment.Track, intervals []viewer.Interval,
+) []client.WindowStatus {
 	scheduler, store := demand.Backpressure{}, s.Store.GetBackpressure()
 	if len(statement.Tracks) > 0 {
 		scheduler = s.Schedulers.GetBackpressure(statement.Title.TitleHash)
