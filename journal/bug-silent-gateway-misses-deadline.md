@@ -15,4 +15,4 @@
   covers only encoded tracks, for 4 s because of nginx's limit of 10 redirects, and hides the wait from `Server-Timing` and the throughput estimate.
 - **Cost:** through nginx, each demand statement costs a request for `/healthz` too. A gateway that is 1 s behind loses its sessions for 2 s.
 - **Test:** `TestNginxLeavesASilentGatewayWithinTheMustDeadline` in e2e, `TestAuthorizationWithFailoverNeverOutlastsItsTimeout`,
-  `TestViewerLeavesFailedGateway`, and "repeats a request that a silent gateway holds" in web/test/recovery.test.js.
+  `TestViewerLeavesFailedGateway`, and the two tests of "a request without a response" in web/test/recovery.test.js.
