@@ -151,3 +151,33 @@ func TestRekeyKeepsOtherRecipientsAndTheFileMode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o640), info.Mode())
 }
+
+func TestRekeyAddsARecipientToAManifestOfTheCurrentKey(t *testing.T) {
+	t.Parallel()
+	directory, keys := t.TempDir(), t.TempDir()
+	title, key, escrowKey := filepath.Join(directory, "film.playhead"), filepath.Join(keys, "key"), filepath.Join(keys, "escrow")
+	runProgram(t, playheadPath, "keygen", key)
+	escrow := strings.TrimSpace(runProgram(t, playheadPath, "keygen", escrowKey))
+	runProgram(t, playheadPath, "seal", "-i", key, key, title)
+	for _, expected := range []string{"1 rekeyed", "0 rekeyed"} {
+		require.Contains(t, runProgram(t, playheadPath, "rekey", directory, "-i", key, "-r", escrow, "-r", escrow), expected)
+	}
+	runProgram(t, playheadPath, "seal", "-i", escrowKey, title, filepath.Join(keys, "copy.age"))
+}
+
+func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {
+	t.Parallel()
+	directory, keys := t.TempDir(), t.TempDir()
+	key, addedKey := filepath.Join(keys, "key"), filepath.Join(keys, "added")
+	runProgram(t, playheadPath, "keygen", key)
+	runProgram(t, playheadPath, "keygen", addedKey)
+	runProgram(t, playheadPath, "seal", "-i", key, key, filepath.Join(directory, "film.playhead"))
+	addedLines, err := os.ReadFile(addedKey)
+	require.NoError(t, err)
+	require.NoError(t, keyfile.Append(t.Context(), key, string(addedLines)))
+	require.Contains(t, runFailingProgram(t, "rekey", directory, "-i", key), "keygen --promote")
+	runProgram(t, playheadPath, "keygen", "--promote", key)
+	for _, expected := range []string{"1 rekeyed", "0 rekeyed"} {
+		require.Contains(t, runProgram(t, playheadPath, "rekey", directory, "-i", key), expected)
+	}
+}

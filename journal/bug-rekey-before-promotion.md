@@ -4,5 +4,8 @@
 - **Symptom:** every manifest was skipped, because the old key was still the first.
 - **Cause:** nothing in a key file showed a pending rotation.
 - **Fix:** `keygen --add` writes a comment that `--promote` removes, and `rekey` refuses a file with it.
-- **Cost:** a file that is reordered by hand needs that line removed. Keys that an earlier release added have no such comment.
-- **Test:** `TestDestructiveCommandsLoseNoTitleOrKey/rekey/interrupted/rotation` in e2e.
+- **Cost:** a file that is reordered by hand needs that line removed.
+- **Fault of that fix,** found by an independent tester (a model): a key that 97a6821 added has no such comment, so `rekey` still exited 0. A run
+  that moves no manifest now also needs the comment that `--promote` writes after the last key. A file that was ordered by hand, or promoted
+  by 3212737, needs that line appended; the error quotes it.
+- **Test:** `TestDestructiveCommandsLoseNoTitleOrKey/rekey/interrupted/rotation` and `TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey` in e2e.

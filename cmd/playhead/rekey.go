@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -42,7 +43,7 @@ is 0 only if every file was inspected, and none needs an old key.`,
 			if err != nil {
 				return err
 			}
-			return runRekeyer(command, rekeyer)
+			return runRekeyer(command, rekeyer, options.identityFiles[0])
 		},
 	}
 	flags := command.Flags()
@@ -82,9 +83,10 @@ func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
 	return rekeyer, nil
 }
 
-func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer) error {
+func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyPath string) error {
 	progress := newTally[bool](command, "rekeying", "files")
-	rekeyer.OnFile = progress.record
+	var hasMovedManifest atomic.Bool
+	rekeyer.OnFile, rekeyer.OnOtherIdentity = progress.record, func() { hasMovedManifest.Store(true) }
 	err := closeProgressBar(progress.bar, rekeyer.Run(command.Context()))
 	fmt.Fprintf(command.OutOrStdout(), "Files: %d rekeyed, %d skipped, %d failed. The key is %.62s.\n",
 		progress.counts[true], progress.counts[false], progress.failureCount, rekeyer.Current.Recipient)
@@ -96,6 +98,9 @@ func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer) error {
 			"playhead seal --force FILE FILE, and a path that holds no title needs --exclude", progress.failureCount)
 	case len(progress.counts) == 0:
 		return errors.New("LOCATION holds no manifest: if the cluster has --manifests, pass that location")
+	}
+	if err := keyfile.CheckOrderRecorded(keyPath); err != nil && !hasMovedManifest.Load() {
+		return fmt.Errorf("all titles need the first key of --identity, but %w", err)
 	}
 	return nil
 }

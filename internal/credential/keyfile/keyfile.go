@@ -130,6 +130,25 @@ func CheckPromoted(path string) error {
 	return err
 }
 
+// CheckOrderRecorded fails if the file has several keys, and no promotion followed the last one.
+// Earlier releases wrote no PendingMark, so that key can be newer than the first.
+func CheckOrderRecorded(path string) error {
+	lines, err := readLines(path)
+	keyCount, isRecorded := 0, false
+	for _, line := range lines {
+		if line = strings.TrimSpace(line); isPromotionMark(line) {
+			isRecorded = true
+		} else if line != "" && line[0] != '#' {
+			keyCount, isRecorded = keyCount+1, false
+		}
+	}
+	if keyCount > 1 && !isRecorded {
+		return fmt.Errorf("%s does not record which key is the new one: if it is the last, run keygen --promote, "+
+			"and if it is the first, append the line %q", path, promotionMark)
+	}
+	return err
+}
+
 func isPendingMark(line string) bool { return strings.TrimSpace(line) == PendingMark }
 
 func isPromotionMark(line string) bool { return strings.TrimSpace(line) == promotionMark }

@@ -24,7 +24,9 @@ func (c *Config) checkChunks(ctx context.Context, replaced objectstore.Object, c
 	if err != nil {
 		return err
 	}
-	for _, index := range slices.Concat([]int{len(chunks) - 1}, listShortChunks(chunks[:len(chunks)-1]), keyIndexes) {
+	lastIndex := len(chunks) - 1
+	indexes := slices.Concat([]int{lastIndex}, listShortChunks(chunks[:lastIndex]), listZeroedChunks(chunks), keyIndexes)
+	for _, index := range indexes {
 		if err := sealed.CheckChunk(ctx, c.Archive, replaced.Name, chunks, index); err != nil {
 			return err
 		}
@@ -46,6 +48,20 @@ func listShortChunks(chunks []*sealed.Chunk) (indexes []int) {
 	}
 	for index, chunk := range chunks {
 		if chunk.Size < usualSize {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// listZeroedChunks returns the indexes of the chunks whose nonce is zero, or whose tag ends with zeros, as in a file that a
+// copy has only allocated. Zero nonces do not count if all chunks have them, which is valid with one key for each.
+func listZeroedChunks(chunks []*sealed.Chunk) (indexes []int) {
+	const zeroSuffix = "\x00\x00\x00\x00"
+	hasNonzeroNonce := func(chunk *sealed.Chunk) bool { return len(bytes.Trim(chunk.Nonce, "\x00")) > 0 }
+	usesNonces := slices.ContainsFunc(chunks, hasNonzeroNonce)
+	for index, chunk := range chunks {
+		if bytes.HasSuffix(chunk.Tag, []byte(zeroSuffix)) || usesNonces && len(chunk.Nonce) > 0 && !hasNonzeroNonce(chunk) {
 			indexes = append(indexes, index)
 		}
 	}

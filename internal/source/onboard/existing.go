@@ -38,6 +38,14 @@ func (c *Config) needsRepair(ctx context.Context, directory string, replaced obj
 	if slices.ContainsFunc(chunks, hasGrown) {
 		return true, nil
 	}
+	for _, index := range listZeroedChunks(chunks) {
+		err := sealed.CheckChunk(ctx, c.Archive, replaced.Name, chunks, index)
+		if (errors.Is(err, sealed.ErrAuthentication) || problem.GetCode(err) == problem.WrongKey) && len(listing.chunkByName) > 0 {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
 	if index := c.findOtherKey(ctx, directory, chunks); index >= 0 {
 		if err = sealed.CheckChunk(ctx, c.Archive, replaced.Name, chunks, index); errors.Is(err, sealed.ErrAuthentication) {
 			return true, nil

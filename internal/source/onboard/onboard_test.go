@@ -482,3 +482,20 @@ func TestManifestInTheArchiveTakesPrecedence(t *testing.T) {
 	f.config, f.config.ShouldReplace = separate, true
 	require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
 }
+
+func TestPreallocatedChunkIsRefusedAndItsManifestRepaired(t *testing.T) {
+	for _, unwrittenHalf := range []int{0, 1} {
+		f := newFixture(t)
+		complete := f.writeGCMTitle("film")[1]
+		partial := slices.Clone(complete)
+		clear(partial[unwrittenHalf*len(partial)/2:][:len(partial)/2])
+		f.writeObject("film/part-1", partial)
+		require.Equal(t, map[string]Outcome{"film": Failed}, f.runOnboarding())
+		f.writeUncheckedManifest()
+		f.writeObject("film/part-1", complete)
+		f.config.ChecksAllKeys = true
+		require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+		_, err := f.readTitle("film.playhead")
+		require.NoError(t, err)
+	}
+}

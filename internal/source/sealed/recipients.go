@@ -41,6 +41,24 @@ func newRecipientError(foreignCount int) error {
 // checkRecipients takes the start of an age file that one of identities opens. It compares
 // counts, because stanzas do not name their recipients.
 func (w Writer) checkRecipients(head []byte, identities []Identity) error {
+	if _, foreignCount := countStanzas(head, identities); foreignCount > w.countForeignRecipients(identities) {
+		return newRecipientError(foreignCount)
+	}
+	return nil
+}
+
+// addsRecipient reports whether w has a recipient that the age file that starts with head is known to lack.
+func (w Writer) addsRecipient(head []byte, identities []Identity) bool {
+	isAdded := func(identity Identity) bool {
+		ownCount, _ := countStanzas(head, []Identity{identity})
+		return ownCount == 0 && ContainsRecipient(w.Recipients, identity.Recipient)
+	}
+	_, foreignCount := countStanzas(head, identities)
+	return w.countForeignRecipients(identities) > foreignCount || slices.ContainsFunc(identities, isAdded)
+}
+
+// countForeignRecipients returns the number of distinct recipients of w that are not among identities.
+func (w Writer) countForeignRecipients(identities []Identity) int {
 	foreignRecipients := map[string]bool{}
 	for _, recipient := range w.Recipients {
 		foreignRecipients[fmt.Sprint(recipient)] = true
@@ -48,10 +66,7 @@ func (w Writer) checkRecipients(head []byte, identities []Identity) error {
 	for _, identity := range identities {
 		delete(foreignRecipients, fmt.Sprint(identity.Recipient))
 	}
-	if _, foreignCount := countStanzas(head, identities); foreignCount > len(foreignRecipients) {
-		return newRecipientError(foreignCount)
-	}
-	return nil
+	return len(foreignRecipients)
 }
 
 // countStanzas returns the number of stanzas with the file key that one of identities opens, and of the others.

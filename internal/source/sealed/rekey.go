@@ -36,6 +36,8 @@ type Rekeyer struct {
 	Parallelism int
 	// OnFile is called concurrently for each manifest, each other age file, and each path that cannot be inspected.
 	OnFile func(name string, isRewritten bool, err error)
+	// OnOtherIdentity, if set, is called concurrently for each manifest that is moved from one of OtherIdentities.
+	OnOtherIdentity func()
 }
 
 // ErrNeedsReseal means that an age file that no manifest lists opens only with a retired key.
@@ -64,8 +66,11 @@ func (r Rekeyer) rekeyManifest(
 			return nil, false, err
 		}
 		text, identity, err := file.decrypt(ctx, identities)
-		if err != nil || identity.GetID() == r.Current.GetID() {
+		if err != nil || identity.GetID() == r.Current.GetID() && !writer.addsRecipient(file.stored, identities) {
 			return text, false, err
+		}
+		if r.OnOtherIdentity != nil && identity.GetID() != r.Current.GetID() {
+			r.OnOtherIdentity()
 		}
 		if err := writer.checkRecipients(file.stored, identities); err != nil {
 			return text, false, err

@@ -1,0 +1,9 @@
+# `rekey --recipient` exited 0 and added no recipient
+
+- **Found by** an independent tester (a model) of the operator's tools.
+- **Symptom:** the remedy for a dropped escrow key skipped every manifest, and that key still opened none.
+- **Cause:** a manifest that the current key opened counted as finished.
+- **Fix:** it is also rewritten if it lacks a recipient that `--identity` has, or has fewer of the others. Its version stays.
+- **Failed attempt:** comparing the totals. 97a6821 wrote a key twice if `--recipient` repeated it.
+- **Cost:** more key agreements for each manifest; not measured. age headers do not name their recipients, so a manifest with as many other ones is still skipped. Single age files are never rewritten.
+- **Test:** `TestRekeyAddsARecipientToAManifestOfTheCurrentKey` in e2e.
