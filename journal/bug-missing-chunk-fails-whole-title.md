@@ -20,5 +20,6 @@
 - **Cost:** up to 16 more probes for such a title. Not measured.
 - **Test:** `TestSegmentsAfterMissingChunksMatchTheIntactSource`. With two gaps, the video has the bytes of the intact source's segments.
 
-**Open:** joined recordings do not resume, since a passage's start is the sum of the earlier durations. Neither do Ogg and embedded subtitles. These were
+**Open:** joined recordings do not resume, since a passage's start is the sum of the earlier durations. Neither do Ogg, MXF that lacks a partition, MPEG-TS whose
+keyframes lack parameter sets, and embedded subtitles. These were
 not attempted. MP3 and ADTS have no timestamps, so the time of a later frame does depend on the chunk. `missing_chunk_stops_later_segments` shows the first case.

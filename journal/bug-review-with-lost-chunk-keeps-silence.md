@@ -1,24 +1,22 @@
-# One lost chunk keeps a wrong title in its version (partly open)
+# One lost chunk kept a wrong title in its version
 
 Found by an independent tester (a model) of the media fixes. Silence that 97a6821 had stored for intact chunks stayed.
 
-**Cause.** The rule that a review must read everything also ended it before it looked at a stored segment.
+**Cause.** A review that could not probe ended before it looked at a stored segment. In Matroska with a still image, the search for the
+audio also started at the only frame, near the end of the file.
 
-**Fix.** If its probe succeeds without the chunk, such a review still checks the stored segments, and a lost chunk does not end
-that search. It can supersede the version, but not pass. The tester's case stays open: a still image in Matroska, whose probe or
-audio search needs the lost chunk. Its silence stays until the chunk is back or the title is purged.
+**Fix.** Such a review checks the stored segments with the stored probe. It can supersede the version, but not pass. If the search for
+Matroska audio meets an unreadable chunk, it bisects the track's own timestamps on both sides of it. On real clusters, with a title that 97a6821 had played:
 
-**Rejected.** Superseding although the probe fails. It was tried twice, the second time with each of three chunks of such a title missing in turn:
-
-| Missing chunk | As committed | With the attempt |
+| Missing chunk of 7 | Before | Now |
 |---|---|---|
-| First | The stored segments play, with their silence | The whole title answers 422 |
-| Middle | A new version, with 422 where the chunk is needed | The same |
-| Last | The stored segments play, with their silence | The same: the search for the audio needs that chunk |
+| First | Silence | The whole title answers 422 |
+| Middle | A new version, with 422 from the chunk on | The same |
+| Last | Silence | A new version with sound, and 422 in that chunk |
 
-The attempt does not always find the silence, and where it does, it discards the only playable copy of a title whose source cannot be probed.
-A fix needs a way to withdraw single segments of a version, which the store and the gateways lack.
+**Open.** A silent segment whose own audio is in the lost chunk cannot be told from a silent source. If no other stored segment shows the defect,
+it stays until the chunk returns or the title is purged: see bug-known-limits-of-media.md.
 
-**Cost.** None.
+**Cost.** A version with one wrong segment ends even if its source cannot be probed again, so its right segments stop playing too.
 
-**Test.** `TestReviewThatLacksAChunkStillFindsAWrongSegment`.
+**Tests.** `TestReviewThatLacksAChunkStillFindsAWrongSegment`, `TestReviewFindsSilenceOfAStillImageBesideAMissingChunk`.

@@ -12,6 +12,8 @@ type Audio struct {
 	// The first frame decoded after a seek ends at sample FramePhase + n*FrameStep,
 	// for an integer n. FrameStep is 0 if frames follow no such grid.
 	FrameStep, FramePhase int64
+	// TimestampScale, unless 0, corrects timestamps that are sums of rounded frame durations.
+	TimestampScale float64 `json:",omitempty"`
 	// CodecDelay is how much earlier than its timestamp in the index a frame is presented.
 	CodecDelay time.Duration `json:",omitempty"`
 	// FrameDuration is that of the shortest of the first frames.

@@ -9,6 +9,9 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// IndexedReadFlag is the value of ffmpeg's -fflags for Video.ReadsByIndex.
+const IndexedReadFlag = "+sortdts"
+
 // minInterlacedSize is the smallest picture that the deinterlacer accepts.
 const minInterlacedSize = 16
 
@@ -48,6 +51,8 @@ type Video struct {
 	HasUnorderedTimestamps bool `json:",omitempty"`
 	// SlideDuration is the constant distance of such frames, if that exceeds SourceFrameDuration.
 	SlideDuration time.Duration `json:",omitempty"`
+	// ReadsByIndex means that ffmpeg can take the position and the timestamp of every packet from the index of an AVI file.
+	ReadsByIndex bool `json:",omitempty"`
 	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.
 	UntimedFrameCount int `json:",omitempty"`
 	// HasUnindexedInheritedSets replaces InheritedSets for video in which only ffmpeg can seek, so no seek is safe.

@@ -13,7 +13,9 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	if video == nil {
 		return nil
 	}
-	if err := p.scanInheritedSets(ctx); err != nil {
+	if err := p.newScanner().CheckAVIIndex(ctx); err != nil {
+		return err
+	} else if err := p.scanInheritedSets(ctx); err != nil {
 		return err
 	}
 	if index.HasStream(video.Index) && video.FollowsAspectChanges {

@@ -49,6 +49,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkAudioFrames,
 	},
 	2: {
+		(*review).checkProvisionalProbe,
 		(*review).comparePassages,
 		(*review).compareStreams,
 		(*review).compareTracks,
@@ -62,6 +63,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkPictureFormats,
 		(*review).checkOrientationChanges,
 		(*review).checkMPEG4Seeks,
+		(*review).checkAVISeeks,
 		(*review).checkSampleRates,
 	},
 }

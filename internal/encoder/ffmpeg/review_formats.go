@@ -158,6 +158,19 @@ func (r *review) checkMPEG4Seeks(ctx context.Context) error {
 	return newDefect("decoding started at MPEG-4 frames that are no keyframes")
 }
 
+// checkAVISeeks finds titles in which the frames after a seek were shown late.
+func (r *review) checkAVISeeks(ctx context.Context) error {
+	description := r.current.data.Description
+	if description.Video == nil || !description.Video.ReadsByIndex {
+		return nil
+	}
+	isShifted, err := probe.Scanner{Runner: r.runner, Source: r.current.source, Description: description}.HasShiftedAVISeeks(ctx)
+	if isShifted {
+		return newDefect("dropped frames were counted twice after a seek")
+	}
+	return err
+}
+
 // checkSampleRates finds AAC in a transport stream that was chopped after a change of its sample rate.
 func (r *review) checkSampleRates(ctx context.Context) error {
 	description, source := r.current.data.Description, r.current.source

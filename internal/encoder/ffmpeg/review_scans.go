@@ -11,6 +11,20 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// checkProvisionalProbe finds fields of a stored probe of this revision that the workers of revision 2 have ignored.
+func (r *review) checkProvisionalProbe(context.Context) error {
+	data, video := r.stored.data, r.stored.data.Description.Video
+	hasNewStreamField := func(stream *media.Stream) bool { return stream.IsCut || stream.HasUnreliableSeeks }
+	hasNewAudioField := func(audio *media.Audio) bool { return audio.TimestampScale != 0 }
+	if r.storedManifest.IsProvisional && (data.Passages != nil || data.Patches != nil ||
+		slices.ContainsFunc(data.Description.ListMediaStreams(), hasNewStreamField) ||
+		slices.ContainsFunc(data.Description.Audio, hasNewAudioField) ||
+		video != nil && (video.HasLaterSize || video.SlideDuration > 0 || video.OrientationSource == media.OrientationFromMessage)) {
+		return newDefect("workers of an earlier release may have encoded segments without a part of the probe")
+	}
+	return nil
+}
+
 // compareScans finds stored probes in which a scan of the source has failed, or has misjudged a jump of the timestamps.
 func (r *review) compareScans(context.Context) error {
 	switch stored, current := r.stored.data.Description.Video, r.current.data.Description.Video; {

@@ -128,3 +128,13 @@ func TestReviewKeepsTitlesThatResembleWrongOnes(t *testing.T) {
 		assert.NoError(t, err, name)
 	}
 }
+
+func TestReviewOfAProvisionalProbeFindsFieldsThatOlderWorkersIgnore(t *testing.T) {
+	t.Parallel()
+	for codec, expected := range map[string]error{"pcm_s16le": nil, "adpcm_ms": segment.ErrSuperseded} {
+		title := probeTitle(t, generateFile(t, "wav", "-f lavfi -i sine=d=4 -c:a %s", codec))
+		title.Manifest.IsProvisional, title.Manifest.RevisionLag = true, 1
+		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+		require.ErrorIs(t, err, expected, codec)
+	}
+}

@@ -2,8 +2,10 @@ package ffmpeg
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,4 +105,41 @@ func TestSeeksInADTSWithInnerTags(t *testing.T) {
 		title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].HasUnreliableSeeks = false })
 		require.ErrorContains(t, title.reviewProbeOfRevision2(t), "seeks in stream")
 	}
+}
+
+func TestAVIWithDroppedFramesKeepsItsTimesAfterASeek(t *testing.T) {
+	t.Parallel()
+	const slideFrameCount = 77
+	data := generateFile(t, "avi", "-f lavfi -i color=s=%dx2:d=20,format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',"+
+		"select='not(mod(n,%d))',scale=160:96:flags=neighbor,setsar=1 -f lavfi -i sine=r=48000:d=20 "+
+		"-fps_mode vfr -c:v msmpeg4 -g 1 -c:a pcm_s16le", barCount, slideFrameCount)
+	indexOffset := bytes.LastIndex(data, []byte("idx1"))
+	partial := slices.Clone(data[:indexOffset+8+(len(data)-indexOffset)/48*32])
+	binary.LittleEndian.PutUint32(partial[indexOffset+4:], uint32(len(partial)-indexOffset-8))
+	for name, data := range map[string][]byte{"complete index": data, "partial index": partial, "no index": data[:indexOffset]} {
+		title := probeTitle(t, data)
+		for _, index := range []int{3, 6, 9} {
+			for offset, number := range decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, uint32(index))) {
+				require.Equal(t, (50*index+offset)/slideFrameCount*slideFrameCount, number, "segment %d, %s", index, name)
+			}
+		}
+	}
+	require.ErrorContains(t, probeTitle(t, data).reviewProbeOfRevision2(t), "counted twice")
+}
+
+func TestRawAC3At44100HzDoesNotDrift(t *testing.T) {
+	t.Parallel()
+	// The tone starts with segment 149, where the timestamps are 66 ms too low.
+	title := probeTitle(t, generateFile(t, "ac3", "-f lavfi -i sine=d=2:r=44100,adelay=298s -b:a 32k"))
+	require.InDelta(t, 300, title.Manifest.Duration.Seconds(), 0.04)
+	samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 148))
+	require.Less(t, slices.Max(samples[:len(samples)-1024]), float32(0.01))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 149))[:4096]), float32(0.05))
+}
+
+func TestOggThatWasCutWithinAGOPPlaysItsAudio(t *testing.T) {
+	t.Parallel()
+	whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=16 -f lavfi -i sine=d=16 -g 64")
+	title := probeTitle(t, generateFile(t, "ogv", "-ss 4.3 -i %s -c copy", writeTemporaryFile(t, "whole.ogv", whole)))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))), float32(0.05))
 }

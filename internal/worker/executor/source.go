@@ -32,7 +32,11 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
 	examineSource, index := e.probeSource, task.Segments.Start
+	isProvisional := index == 0 && e.hasOlderWorkers()
 	if index == segment.ProbeRevision {
+		if err := e.waitForUpgrade(ctx); err != nil {
+			return err
+		}
 		examineSource = e.reviewSource
 	} else if index > 0 {
 		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
@@ -50,7 +54,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	if err := cmp.Or(err, probeErr); err != nil {
 		return err
 	}
-	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
+	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks, probe.Manifest.IsProvisional = index, endChunks, isProvisional
 	if onPublished := task.OnPublished; probe.NeedsAudit {
 		task.OnPublished = func(index uint32, err error) {
 			if err == nil {

@@ -96,7 +96,7 @@ func ListSeekingInputs(
 ) []Input {
 	const minAnalysisBytes = 16_000_000
 	analysisBytes, analysisDuration := minAnalysisBytes+timeRange.Stream.StartOffset,
-		timeRange.Stream.Start-description.Start+time.Second
+		max(timeRange.Stream.Start-description.Start, 0)+time.Second // A negative Ogg granule position overflows the start.
 	if description.IsMPEG() && timeRange.Stream.StartOffset > 0 {
 		analysisDuration = time.Second // source starts at that offset.
 	}
@@ -127,11 +127,15 @@ func ListSeekingInputs(
 		(video.UntimedFrameCount > 0 || video.HasUnknownKeyframes || video.HasUnindexedInheritedSets) {
 		return []Input{newInput()}
 	}
+	seekOptions := []string{"-noaccurate_seek", "-seek_timestamp", "1"}
+	if timeRange.Kind == segment.KindVideo && description.Video.ReadsByIndex {
+		seekOptions = append(seekOptions, "-fflags", media.IndexedReadFlag)
+	}
 	var inputs []Input
 	target, earliestTarget := min(timeRange.Start, timeRange.Stream.End), max(timeRange.Stream.Start, timestampOffset)+time.Second
 	for ; target-margin > earliestTarget; margin = max(margin*seekMarginFactor, time.Second) {
 		position := fmt.Sprint((target - margin - timestampOffset).Microseconds(), "us")
-		inputs = append(inputs, newInput("-noaccurate_seek", "-seek_timestamp", "1", "-ss", position))
+		inputs = append(inputs, newInput(append(seekOptions, "-ss", position)...))
 	}
 	return append(inputs, newInput())
 }

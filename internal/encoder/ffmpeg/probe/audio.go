@@ -58,3 +58,15 @@ func describeAudio(report *streamReport) *media.Audio {
 	}
 	return audio
 }
+
+// untimedAudioFormats have no timestamps, so ffmpeg adds up frame durations that it has rounded down to 90 kHz.
+var untimedAudioFormats = []string{"ac3", "eac3", "dts"}
+
+// computeTimestampScale returns Audio.TimestampScale.
+func computeTimestampScale(report *streamReport, audio *media.Audio, format string) float64 {
+	numerator, denominator := audio.FrameStep*report.TimeBase.denominator, audio.SampleRate*report.TimeBase.numerator
+	if !slices.Contains(untimedAudioFormats, format) || denominator == 0 || numerator < denominator || numerator%denominator == 0 {
+		return 0
+	}
+	return float64(numerator) / float64(numerator-numerator%denominator)
+}

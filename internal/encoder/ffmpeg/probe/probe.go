@@ -98,6 +98,7 @@ func describeHead(
 			}
 		case len(stream.frames) > 0:
 			audio := describeAudio(&stream)
+			audio.TimestampScale = computeTimestampScale(&stream, audio, description.Format)
 			head.markLateStream(&audio.Stream)
 			description.Audio = append(description.Audio, audio)
 		}

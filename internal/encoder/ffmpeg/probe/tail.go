@@ -48,6 +48,11 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		if end < description.Start+minEnd && attempt == 0 && len(intervals) > 0 {
 			continue
 		}
+		for _, audio := range description.Audio {
+			if audio.TimestampScale != 0 {
+				audio.End = time.Duration(float64(audio.End) * audio.TimestampScale)
+			}
+		}
 		// These demuxers stop at damage, or count no frames for it.
 		if end < minEnd && (description.Format == "ogg" || description.Format == "avi") {
 			description.Warnings = append(description.Warnings, fmt.Sprintf(

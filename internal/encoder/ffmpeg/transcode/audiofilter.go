@@ -85,6 +85,9 @@ func (s audioSpan) buildFilter(in input.Input) string {
 func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	shift := s.sourceStart - s.countSamples(in.TimestampOffset)
 	filter := "asettb=1/sr"
+	if s.audio.TimestampScale != 0 {
+		filter += fmt.Sprintf(",asetpts=PTS*%.12f", s.audio.TimestampScale)
+	}
 	if slices.Contains(mpegAudioCodecs, s.audio.Codec) {
 		filter += "," + buildRateChangeFilter()
 	}

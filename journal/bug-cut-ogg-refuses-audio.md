@@ -1,0 +1,11 @@
+# Ogg Theora that was cut within a GOP refused its audio
+
+**Found by** an independent tester (a model) of clients. After `ffmpeg -ss 4.3 -i IN -c copy`, audio segments answered 422.
+
+**Cause.** The muxer writes a negative granule position, which ffprobe reports as a start of 1e16 s. It overflowed into a negative `-analyzeduration`.
+
+**Fix.** That duration is at least 1 s. The video already held its first frame with a valid timestamp.
+
+**Cost.** None.
+
+**Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`.
