@@ -73,3 +73,12 @@ func TestUpIgnoresTheAddressesInASharedConfigFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("up:\n  stores: [127.0.0.1:1]\n"), 0o600))
 	requireStartFailure(t, "expected one int value", t.TempDir(), buildFakeArguments("--config", path)...)
 }
+
+func TestUpRequiresTheTokensOfTheGatewaySection(t *testing.T) {
+	t.Parallel()
+	path, keyPath := filepath.Join(t.TempDir(), "playhead.yaml"), filepath.Join(t.TempDir(), "token.keys")
+	runProgram(t, playheadPath, "keygen", "--kind", "token", keyPath)
+	require.NoError(t, os.WriteFile(path, []byte("gateway:\n  token_keys: "+keyPath+"\n"), 0o600))
+	cluster := startCluster(t, buildFakeArguments("--config", path, "--stores", "1")...)
+	require.Equal(t, http.StatusUnauthorized, sendRequest(t, http.MethodGet, cluster.Gateways[0]+"/v1/titles", nil).Status)
+}

@@ -70,6 +70,7 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 	for _, role := range roles {
 		options.roleFlags[role.Name()] = adoptRoleFlags(flags, role)
 	}
+	cli.MarkFallback(flags, "token-keys", launcher.RoleGateway)
 	return command
 }
 

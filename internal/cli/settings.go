@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ import (
 // EnvironmentPrefix starts the name of every variable that sets a flag.
 const EnvironmentPrefix = "PLAYHEAD_"
 
-const alternativeAnnotation, countAnnotation = "alternative", "count"
+const alternativeAnnotation, countAnnotation, fallbackAnnotation = "alternative", "count", "fallback"
 
 // AddSettingSources lets every flag below root also come from the environment or
 // from a YAML file named by --config. The command line takes precedence, then
@@ -53,6 +54,11 @@ func MarkAlternative(flags *pflag.FlagSet, alternative, preferred string) {
 // the nodes' addresses. It ignores addresses in the environment and at the top level of the file.
 func MarkCount(flags *pflag.FlagSet, name string) {
 	_ = flags.SetAnnotation(name, countAnnotation, nil) // It fails only for an unknown flag.
+}
+
+// MarkFallback gives the flag name, if nothing else sets it, its value in the file's section of the command commandName.
+func MarkFallback(flags *pflag.FlagSet, name, commandName string) {
+	_ = flags.SetAnnotation(name, fallbackAnnotation, []string{commandName}) // It fails only for an unknown flag.
 }
 
 // isForOtherCommands reports whether flag is one of MarkCount, and value holds HOST:PORT addresses.
@@ -125,7 +131,28 @@ func applyConfigFile(command *cobra.Command, path string) error {
 			section = document
 		}
 	}
-	return applySection(command, command.Root(), section)
+	if err := applySection(command, command.Root(), maps.Clone(section)); err != nil {
+		return err
+	}
+	return applyFallbacks(command.Flags(), section)
+}
+
+// applyFallbacks sets the flags of MarkFallback from document, which applySection has validated.
+func applyFallbacks(flags *pflag.FlagSet, document map[string]yaml.Node) error {
+	for commandName, node := range document {
+		var section map[string]yaml.Node
+		_ = node.Decode(&section) // The value of a flag leaves it empty.
+		for key, value := range section {
+			flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
+			if flag == nil || flag.Changed || !slices.Contains(flag.Annotations[fallbackAnnotation], commandName) {
+				continue
+			}
+			if err := setFlag(flags, flag, &value); err != nil {
+				return fmt.Errorf("line %d: key %q: %w", value.Line, key, err)
+			}
+		}
+	}
+	return nil
 }
 
 // applySection validates the section of owner, and applies it to the flags of
