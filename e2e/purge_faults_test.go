@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/localcluster"
@@ -82,9 +85,28 @@ func (c *auditedCluster) hideTier() (restoreTier func()) {
 
 func (c *auditedCluster) restartNode(name string, arguments ...string) {
 	require.NoError(c.t, c.StopNode(c.t.Context(), name, syscall.SIGKILL))
+	c.startNode(name, arguments...)
+}
+
+func (c *auditedCluster) startNode(name string, arguments ...string) {
 	node, err := c.StartNode(name, arguments...)
 	require.NoError(c.t, err)
 	waitUntilNodeIsReady(c.t, node)
+}
+
+// interruptPurge kills a purge of synthetic-2 that a fault keeps waiting, and repeats it after endFault.
+func (c *auditedCluster) interruptPurge(endFault func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	command := c.newCommand(ctx, "purge", "synthetic-2")
+	require.NoError(c.t, command.Start())
+	require.Eventually(c.t, func() bool {
+		return sendRequest(c.t, http.MethodGet, c.Gateways[0]+c.segmentPaths["synthetic-2"], nil).Status == http.StatusGone
+	}, startTimeout, serverPollInterval)
+	cancel()
+	require.Error(c.t, command.Wait())
+	endFault()
+	c.requireCommand("purge", "synthetic-2")
+	c.requireStatuses("synthetic-2")
 }
 
 // requireStatuses waits until the segment of each of purgedTitles answers 410, and those of the others 200.
@@ -110,6 +132,8 @@ type auditCase struct {
 	purgedTitle string
 	// isUninspectable means that no title can be read.
 	isUninspectable bool
+	// hasUnreadableFiles keeps even an empty purge waiting, so that is a dry run. The index shows that those segments have no key.
+	hasUnreadableFiles bool
 }
 
 var auditCases = map[string]auditCase{
@@ -145,19 +169,48 @@ var auditCases = map[string]auditCase{
 	}},
 	"interrupted purge": {purgedTitle: "synthetic-2", injectFault: func(c *auditedCluster) func() {
 		c.moveTitles()
-		restoreTier := c.hideTier()
-		ctx, cancel := context.WithCancel(c.t.Context())
-		command := c.newCommand(ctx, "purge", "synthetic-2")
-		require.NoError(c.t, command.Start())
-		require.Eventually(c.t, func() bool {
-			return sendRequest(c.t, http.MethodGet, c.Gateways[0]+c.segmentPaths["synthetic-2"], nil).Status == http.StatusGone
-		}, startTimeout, serverPollInterval)
-		cancel()
-		require.Error(c.t, command.Wait())
-		restoreTier()
-		c.requireCommand("purge", "synthetic-2")
-		c.requireStatuses("synthetic-2")
+		c.interruptPurge(c.hideTier())
 		return nil
+	}},
+	"interrupted purge with a node down": {purgedTitle: "synthetic-2", injectFault: func(c *auditedCluster) func() {
+		require.NoError(c.t, c.StopNode(c.t.Context(), "store-0", syscall.SIGKILL))
+		c.interruptPurge(func() { c.startNode("store-0") })
+		return nil
+	}},
+	"unreadable shard files": {isUninspectable: true, hasUnreadableFiles: true, injectFault: func(c *auditedCluster) func() {
+		hiddenPaths := map[string]string{}
+		for _, name := range storeNames[:2] {
+			require.NoError(c.t, c.StopNode(c.t.Context(), name, syscall.SIGTERM))
+			paths, _ := filepath.Glob(filepath.Join(c.DataDirectory, name, "shards", "*"))
+			for _, path := range paths { // A link to itself fails with ELOOP, also for root.
+				hiddenPaths[path] = filepath.Join(c.DataDirectory, name, filepath.Base(path))
+				require.NoError(c.t, errors.Join(os.Rename(path, hiddenPaths[path]), os.Symlink(path, path)))
+			}
+			c.startNode(name)
+		}
+		return func() {
+			for path, hiddenPath := range hiddenPaths {
+				require.NoError(c.t, os.Rename(hiddenPath, path))
+			}
+		}
+	}},
+	"interrupted removal": {injectFault: func(c *auditedCluster) func() {
+		ctx, cancel := context.WithCancel(c.t.Context())
+		command := c.newCommand(ctx, "store", "remove", "1")
+		progress, err := command.StderrPipe()
+		require.NoError(c.t, errors.Join(err, command.Start()))
+		_, _ = progress.Read(make([]byte, 1))
+		cancel()
+		_ = command.Wait() // A short drain ends without a line of progress.
+		c.requireCommand("store", "wait")
+		return nil
+	}},
+	"concurrent commands against running nodes": {injectFault: func(c *auditedCluster) func() {
+		var commands sync.WaitGroup
+		for _, line := range []string{"store remove 1 2", "store remove 2 3", "store declare-lost 1", "store init"} {
+			commands.Go(func() { assert.Error(c.t, c.newCommand(c.t.Context(), strings.Fields(line)...).Run(), line) })
+		}
+		return commands.Wait
 	}},
 	"concurrent purge": {purgedTitle: "synthetic-2", injectFault: func(c *auditedCluster) func() {
 		c.moveTitles()
@@ -169,7 +222,7 @@ var auditCases = map[string]auditCase{
 
 func TestPurgeAndVerifyActOnlyOnPositiveEvidence(t *testing.T) {
 	t.Parallel()
-	const unusedKeyID = "0123456789abcdef"
+	const unusedKeyID, emptySummary = "0123456789abcdef", " 0 title versions"
 	for name, test := range auditCases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -188,9 +241,15 @@ func TestPurgeAndVerifyActOnlyOnPositiveEvidence(t *testing.T) {
 			require.NoError(t, json.Unmarshal([]byte(requireOutcome(isIntact, "verify", "--json")), &audit))
 			require.Equal(t, test.destroyedTitle != "", audit.UnreadableCount > 0)
 			require.Equal(t, test.isUninspectable, audit.UncheckedCount > 0)
-			require.Contains(t, requireOutcome(isIntact, "purge", "--segment-key", unusedKeyID), "Purged 0 title")
-			output := requireOutcome(!test.isUninspectable, "purge", "--unreadable")
+			dryRunFlag := fmt.Sprint("--dry-run=", test.hasUnreadableFiles)
+			if !test.hasUnreadableFiles {
+				require.Contains(t, requireOutcome(isIntact, "purge", "--segment-key", unusedKeyID), emptySummary)
+			}
+			output := requireOutcome(!test.isUninspectable, "purge", dryRunFlag, "--unreadable")
 			require.Equal(t, test.destroyedTitle != "", strings.Contains(output, "Purged 1 title"), output)
+			require.Equal(t, test.destroyedTitle == "", strings.Contains(output, emptySummary), output)
+			output, _, _ = c.runCommand("purge", dryRunFlag, "--unwatched-for=1h")
+			require.Contains(t, output, emptySummary)
 			if endFault != nil {
 				endFault()
 			}

@@ -128,6 +128,7 @@ func TestRemovalAndRetentionPolicySurviveARestart(t *testing.T) {
 	runProgram(t, playheadPath, "store", "retention", location, "--min-free-percent=1", "--pin=a, b/", "--pin=c")
 	require.Contains(t, runFailingProgram(t, "store", "retention", location, "--unpin=d"), "d is not pinned")
 	require.Contains(t, runFailingProgram(t, "store", "remove", location, "9"), "not members")
+	require.Contains(t, runFailingProgram(t, "store", "add", location, "1=127.0.0.1:1"), "already a member")
 	require.Contains(t, runProgram(t, playheadPath, "store", "remove", location, "1"), "Store node 1 is removed")
 	require.NoError(t, cluster.Stop())
 

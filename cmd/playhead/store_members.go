@@ -137,6 +137,15 @@ func newStoreAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if _, err := store.GetPool().WaitForMembers(command.Context()); err != nil {
+			return err
+		}
+		for _, member := range store.GetPool().GetNewestState().GetMembers() {
+			if address, isListed := peers[model.NodeID(member.Id)]; isListed && address != member.Address {
+				return fmt.Errorf("store node %d is already a member at %s, not at %s; a new node needs an unused ID, "+
+					"and a replacement needs no `store add`", member.Id, member.Address, address)
+			}
+		}
 		for _, id := range slices.Sorted(maps.Keys(peers)) {
 			if err := store.AddMember(command.Context(), id, peers[id]); err != nil {
 				return err

@@ -95,9 +95,12 @@ func (s *server) WaitReclaimed(
 func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.AdminService_ListTitlesServer) error {
 	policy := s.getSettledPolicy()
 	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
-		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID, WatchedAtUnixS: max(title.WatchedAt.Unix(), 0)}
+		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID}
+		hasMedia := false
 		var lastPack *model.Pack
 		err := s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
+			kind := entry.Key.Track.Kind()
+			hasMedia = hasMedia || kind == segment.KindVideo || kind == segment.KindAudio
 			usage.IsSuperseded = usage.IsSuperseded || entry.Key.Track == segment.TrackSuperseded
 			if usage.EntryCount++; entry.Pack == nil {
 				shardSize := erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount))
@@ -108,9 +111,14 @@ func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.Admi
 			}
 			return nil
 		})
-		if err != nil {
+		if err == nil && !hasMedia && !usage.IsSuperseded && !title.WatchedAt.IsZero() {
+			// It may supply the subtitles of another version, whose viewers can turn them on at any time.
+			title.WatchedAt, err = s.index.FindLatestWatchTime(title.TitleHash)
+		}
+		if err != nil || !s.isSelected(title, selector) {
 			return err
 		}
+		usage.WatchedAtUnixS = max(title.WatchedAt.Unix(), 0)
 		return stream.Send(usage)
 	})
 }

@@ -37,6 +37,17 @@ func TestGrowthAfterDeclareLostRecodesEverySegment(t *testing.T) {
 	c.requireDurable(len(entries))
 }
 
+func TestNodeThatHasJustStoppedIsNotAdded(t *testing.T) {
+	c := startCluster(t, 1)
+	added := c.startNewNodes(1)[0]
+	c.waitUntil(func() bool { return added.getCounter("playhead_consensus_applied_index") > 0 }, "the node has copied the log")
+	time.Sleep(200 * time.Millisecond) // It reports that in its next poll.
+	stopNodes(added)
+	time.Sleep(200 * time.Millisecond) // Its last poll arrives.
+	require.ErrorContains(t, c.client.AddMember(c.ctx, added.config.ID, added.getAddress()), "start it first")
+	c.publishTitle("a", 1)
+}
+
 func TestFaultToleranceRisesOnlyAfterTheLastRecode(t *testing.T) {
 	c := startCluster(t, 1, func(config *store.Config) { config.RepairBytesPerSecond = 1 })
 	c.publishTitle("a", 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -139,6 +140,25 @@ func TestUnknownWatchTimeDoesNotCountAsOld(t *testing.T) {
 	c.publishTitle("a", 1)
 	require.Empty(t, c.listUnwatchedTitles(time.Microsecond))
 	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(time.Microsecond)) == 1 }, "the title has aged")
+}
+
+func TestSubtitleVersionIsWatchedWithItsTitle(t *testing.T) {
+	c := startCluster(t, 1)
+	film, replaced := newTitle("film"), segment.NewTitleRef("film", "old revision", "profile", 0)
+	for _, key := range []segment.Key{
+		film.DeriveSubtitleVersion("sidecars", "profile").Key(segment.TrackManifest, 0),
+		film.Key(segment.Track720p, 0), replaced.Key(segment.Track720p, 0),
+	} {
+		_, _, err := c.client.Publish(c.ctx, key, []byte("data"), false)
+		require.NoError(t, err)
+	}
+	c.waitUntil(func() bool { return len(c.listUnwatchedTitles(time.Microsecond)) == 3 }, "all versions have aged")
+	watcher, events := c.startWatcher()
+	watcher.SubscribeRef(film)
+	c.receiveEvent(events, model.EventSnapshot)
+	unwatched := c.listUnwatchedTitles(time.Microsecond)
+	require.Len(t, unwatched, 1)
+	require.Equal(t, replaced.AppendTo(nil), unwatched[0].Title)
 }
 
 func TestTitleThatWasWatchedUntilACrashDoesNotCountAsOld(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
@@ -145,8 +146,12 @@ func (n *Node) AddMember(ctx context.Context, id model.NodeID, address string) e
 	}
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
+	requestTick := math.MaxInt
 	for contactTime := time.Now(); !n.GetIndex().GetState().GetMemberSet().Contains(id); <-ticker.C {
-		refusal, err := callReplica(ctx, n, func(r *replica.Replica, respond func(error)) { respond(r.ProposeMember(id, address)) })
+		refusal, err := callReplica(ctx, n, func(r *replica.Replica, respond func(error)) {
+			requestTick = min(requestTick, r.GetTick()) // The clock of a replaced replica starts again.
+			respond(r.ProposeMember(id, address, requestTick))
+		})
 		switch {
 		case err != nil:
 			return err

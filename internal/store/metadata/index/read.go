@@ -84,6 +84,24 @@ func (x *Index) FindTitleID(version segment.TitleVersion) (id string, isStored b
 	return id, isStored, err
 }
 
+// FindLatestWatchTime returns the latest Title.WatchedAt of the versions with titleHash.
+func (x *Index) FindLatestWatchTime(titleHash uint64) (latest time.Time, err error) {
+	err = x.read(func(db *pebble.DB) error {
+		return useIterator(db, newHashIterOptions(titleHash), func(iterator *pebble.Iterator) error {
+			for iterator.First(); iterator.Valid(); {
+				version, skipErr := skipTitle(iterator)
+				if title, err := getTitle(db, version); cmp.Or(skipErr, err) != nil {
+					return cmp.Or(skipErr, err)
+				} else if title.WatchedAt.After(latest) {
+					latest = title.WatchedAt
+				}
+			}
+			return nil
+		})
+	})
+	return latest, err
+}
+
 // newHashIterOptions bounds an iterator to the versions with titleHash.
 func newHashIterOptions(titleHash uint64) *pebble.IterOptions {
 	return &pebble.IterOptions{

@@ -31,10 +31,13 @@ func (r *Replica) isReachable(id model.NodeID) bool {
 	return id == r.ID || r.tick-r.peers[id].lastMessageTick < silenceTicks
 }
 
-// ProposeMember proposes to add a node, if it has copied the index. The caller
+// GetTick returns the replica's clock.
+func (r *Replica) GetTick() int { return r.tick }
+
+// ProposeMember proposes to add a node, if it has copied the index and has polled after requestTick. The caller
 // repeats the call until the node is in the index's State. The entry is also
 // the new node's barrier, so the node can vote as soon as the quorum grows.
-func (r *Replica) ProposeMember(id model.NodeID, address string) error {
+func (r *Replica) ProposeMember(id model.NodeID, address string, requestTick int) error {
 	peer := r.peers[id]
 	switch {
 	case r.state.GetMemberSet().Contains(id):
@@ -44,7 +47,7 @@ func (r *Replica) ProposeMember(id model.NodeID, address string) error {
 		return fmt.Errorf("store node %d has not contacted node %d: %w", id, r.ID, ErrNotPolling)
 	case peer.poll.GetAddress() != address:
 		return fmt.Errorf("store node %d has the address %q in its --peers, not %q", id, peer.poll.GetAddress(), address)
-	case r.voter != nil && peer.poll.GetClusterId() != 0 &&
+	case r.voter != nil && peer.pollTick > requestTick && peer.poll.GetClusterId() != 0 &&
 		peer.poll.GetPoll().GetCommitIndex()+maxJoinLagEntries >= r.state.AppliedIndex:
 		_ = r.voter.raft.ProposeConfChange(newConfChange(getProcess(peer.poll))) // The caller repeats a dropped proposal.
 	}

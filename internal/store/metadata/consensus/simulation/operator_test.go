@@ -150,7 +150,7 @@ func (i *injector) advanceMembership() {
 	}
 	if p := pickOne(i.cluster, i.nodes...).process; p != nil {
 		for _, added := range i.listNodes(i.targetMembers &^ i.members) {
-			p.execute(func() { _ = p.replica.ProposeMember(added.id, added.getAddress()) })
+			p.execute(func() { _ = p.replica.ProposeMember(added.id, added.getAddress(), 0) })
 		}
 		if removed := i.members &^ i.targetMembers; removed != 0 && p.status.Reason == "" {
 			p.propose(func([]index.Result) {}, index.SetDraining{Nodes: removed, IsDraining: true},

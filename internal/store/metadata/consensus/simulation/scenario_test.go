@@ -137,7 +137,7 @@ func TestScenarioLaggingVoterDeclaresUnknownMemberLost(t *testing.T) {
 		sim.addNode(4)
 		added := sim.nodes[3]
 		sim.runFor(time.Second)
-		requireNoError(nodes[0].process.replica.ProposeMember(added.id, added.getAddress()))
+		requireNoError(nodes[0].process.replica.ProposeMember(added.id, added.getAddress(), 0))
 		sim.waitUntilWritable([]*node{added})
 		added.crash()
 		for _, node := range nodes[:2] {
