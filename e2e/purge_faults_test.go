@@ -178,6 +178,7 @@ var auditCases = map[string]auditCase{
 		return nil
 	}},
 	"unreadable shard files": {isUninspectable: true, hasUnreadableFiles: true, injectFault: func(c *auditedCluster) func() {
+		c.requireCommand("purge", "--dry-run", "--unwatched-for=1h") // This commits the title IDs.
 		hiddenPaths := map[string]string{}
 		for _, name := range storeNames[:2] {
 			require.NoError(c.t, c.StopNode(c.t.Context(), name, syscall.SIGTERM))

@@ -7,11 +7,14 @@ the 8 segments that node 3 never knew were encoded again, and their URLs had oth
 
 **Cause.** Nothing that remains tells a lost commit from a segment that was never encoded, in any title.
 
-**Fix.** A version includes the store's series, a random number. Accepting the loss ends the series, and the next start of a node draws another.
+**Fix.** A version includes the store's series, a random number. Accepting the loss ends the series, and the store draws another.
 
 - The node that accepts the loss appends `EndSeries` in the same write that makes its log count, so no crash lets the store continue without it.
 - Nodes refuse shards of an ended series, and the entry aborts earlier receipts. So running or paused workers add nothing to an old version.
 - Gateways get the series on their watch stream. Old URLs serve what survived, and otherwise answer 410.
+
+**A failed attempt.** At first only the next start of a node drew a series. A tester (a model) showed that a leader which keeps running logs those starts
+before `EndSeries`, after which every encode failed. The leader now proposes `StartSeries`: `TestLossBesideARunningLeaderStartsASeries`.
 
 **Not chosen.** Keeping a title's old version until a segment is missing would keep more of the cold tier in use. But look-ahead ends nearly
 every such version within seconds of its first play, which stops a stock player.

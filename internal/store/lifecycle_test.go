@@ -137,8 +137,20 @@ func TestAcceptedLossEndsTheSeries(t *testing.T) {
 	}
 }
 
+// The leader's log then holds the starts of the empty nodes before the end of the series.
+func TestLossBesideARunningLeaderStartsASeries(t *testing.T) {
+	c := startCluster(t, 3)
+	oldSeries, followers := c.readSeries(), c.listLeaderFirst()[1:]
+	destroyNodes(followers...)
+	startNodes(followers...)
+	c.waitForBlocker(storepb.Blocker_MAJORITY_LOST)
+	require.NoError(t, c.client.AcceptLoss(c.ctx))
+	require.NotEqual(t, oldSeries, c.readSeries())
+}
+
 // readSeries returns the series that a new watcher receives.
 func (c *testCluster) readSeries() segment.Series {
+	c.waitHealthy()
 	_, events := c.startWatcher()
 	return c.receiveEvent(events, model.EventSeries).Series
 }

@@ -22,6 +22,9 @@ type SeriesState struct {
 // HasEnded reports whether the store refuses new objects of series.
 func (s SeriesState) HasEnded(series segment.Series) bool { return slices.Contains(s.Ended, series) }
 
+// IsOpen reports whether Latest takes new objects.
+func (s SeriesState) IsOpen() bool { return !s.HasEnded(s.Latest) }
+
 // appendTo appends nothing for the zero value, so that nodes of format 6 can copy the index during an upgrade.
 func (s SeriesState) appendTo(buffer []byte) []byte {
 	if len(s.Ended) > 0 {

@@ -30,6 +30,7 @@ const (
 	tagAbortPack
 	tagForgetPack
 	tagEndSeries
+	tagStartSeries
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -96,6 +97,8 @@ func readCommand(input *codec.Decoder) Command {
 		return ForgetPack{PackName: model.ReadPackName(input)}
 	case tagEndSeries:
 		return EndSeries{}
+	case tagStartSeries:
+		return StartSeries{Nonce: input.ReadUvarint()}
 	default:
 		input.Fail()
 		return nil

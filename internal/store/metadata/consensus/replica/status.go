@@ -86,6 +86,8 @@ func (r *Replica) GetStatus() Status {
 		}
 	} else if !status.CanWrite {
 		status.Reason = "committing the start of this node"
+	} else if !r.state.Series.IsOpen() {
+		status.Reason = "committing the next series"
 	} else if batches := r.proposals.batches; len(batches) > 0 && status.Leader != r.ID && batches[0].term == status.Term {
 		status.ProposalStall = time.Duration(max(r.voter.election.contactTick-batches[0].termTick, 0)) * TickInterval
 	}

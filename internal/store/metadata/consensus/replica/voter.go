@@ -69,6 +69,9 @@ func (v *voter) handleTick() {
 	if v.tick%(2*pollTicks) == 0 {
 		v.proposeMemberStates()
 	}
+	if v.isLeader() && v.incarnation > 0 && !v.state.Series.IsOpen() && v.tick%pollTicks == 0 {
+		_ = v.raft.Propose(encodePayload(batchID{}, index.StartSeries{Nonce: generateID(v.Random)})) // A later tick repeats it.
+	}
 	if v.incarnation == 0 { // The recovery ended by poll.
 		self, _ := v.state.FindMember(v.ID)
 		v.proposeBarrier(index.Process{Node: v.ID, Nonce: v.nonce, Address: v.Peers[v.ID]}, self.Incarnation)
