@@ -26,10 +26,13 @@ const (
 	auditIdleFactor = 5
 	// auditStallTimeout bounds the time between two reports of progress.
 	auditStallTimeout = 5 * time.Minute
+	// auditPauseTimeout bounds the time for which an urgent audit keeps its process and buffers without a permit or a waiting job.
+	auditPauseTimeout = 10 * time.Second
 )
 
 var (
 	errAuditRecorded = errors.New("another worker has completed the audit")
+	errAuditPaused   = errors.New("the audit has had neither a permit nor a waiting job")
 	errAuditStalled  = problem.Errorf(problem.SourceUnavailable, "the audit has made no progress for %s", auditStallTimeout)
 )
 
@@ -52,12 +55,10 @@ func (e *Executor) auditTitle(title segment.TitleRef, run *auditRun, isAfterProb
 		if err != nil {
 			return err
 		}
-		release, err := e.waitForAuditTurn(ctx, task, run, isAfterProbe)
-		if err != nil {
+		defer run.releasePermit()
+		if err := e.waitForAuditTurn(ctx, task, run, isAfterProbe); err != nil {
 			return err
-		}
-		defer release()
-		if err := e.scanSource(ctx, task, manifest, run); err != nil {
+		} else if err := e.scanSource(ctx, task, manifest, run); err != nil {
 			return err
 		}
 		_, err = e.publishAuditRecord(ctx, task, 0, auditRecord{})
@@ -65,38 +66,34 @@ func (e *Executor) auditTitle(title segment.TitleRef, run *auditRun, isAfterProb
 	})
 	if errors.Is(err, errAuditRecorded) {
 		return nil
-	} else if err != nil && e.publishContext.Err() == nil {
+	} else if err != nil && e.publishContext.Err() == nil && !errors.Is(err, errAuditPaused) {
 		slog.Warn("the audit of a title has failed", "title", title.ID, "error", err)
 	}
 	return err
 }
 
-// waitForAuditTurn returns when this worker has a permit and, unless the audit is urgent or isAfterProbe, the lease.
-func (e *Executor) waitForAuditTurn(ctx context.Context, task Task, run *auditRun, isAfterProbe bool) (release func(), _ error) {
+// waitForAuditTurn returns when the audit is urgent, or when this worker has a permit and, unless isAfterProbe, the lease.
+func (e *Executor) waitForAuditTurn(ctx context.Context, task Task, run *auditRun, isAfterProbe bool) error {
 	for ; !run.isUrgent(); isAfterProbe = false {
 		if !isAfterProbe {
 			if err := e.checkAuditIsPending(ctx, task); err != nil {
-				return nil, err
+				return err
 			}
 			_ = wait.Sleep(run.background, auditLeaseInterval) // The worker of the probe, or the holder of the lease, can be alive.
 		}
-		if e.audits.backgroundPermits.Acquire(run.background, 1) != nil {
+		if run.acquirePermit(run.background, e.audits.backgroundPermits) != nil {
 			break
 		}
 		hasTurn, err := isAfterProbe, e.checkAuditIsPending(ctx, task)
 		if err == nil && !hasTurn {
 			hasTurn, err = e.takeAuditLease(ctx, task, computeAuditLeaseIndex(time.Now()))
 		}
-		if err == nil && hasTurn {
-			return func() { e.audits.backgroundPermits.Release(1) }, nil
-		} else if e.audits.backgroundPermits.Release(1); err != nil {
-			return nil, err
+		if err != nil || hasTurn {
+			return err
 		}
+		run.releasePermit()
 	}
-	if err := e.checkAuditIsPending(ctx, task); err != nil {
-		return nil, err
-	}
-	return func() { e.audits.urgentPermits.Release(1) }, e.audits.urgentPermits.Acquire(ctx, 1)
+	return e.checkAuditIsPending(ctx, task)
 }
 
 // checkAuditIsPending fails with errAuditRecorded if the version has passed an audit, and with problem.VersionGone
@@ -154,8 +151,9 @@ func (e *Executor) scanSource(ctx context.Context, task Task, manifest *segment.
 			_, _ = e.takeAuditLease(ctx, task, next) // Without the lease, another worker only repeats the reads.
 		}
 		_ = wait.Sleep(run.background, idleTime)
+		err := run.waitForPermitOrJob(ctx, e.audits.urgentPermits)
 		resumedAt = time.Now()
-		return ctx.Err()
+		return err
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errAuditStalled) {
 		return errAuditStalled

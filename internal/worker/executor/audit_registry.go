@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -15,8 +16,9 @@ import (
 const (
 	// A worker keeps maxPendingAuditCount audits, and as many more for jobs that wait. A later job starts one that it drops.
 	maxPendingAuditCount = 256
-	// Of those, maxBackgroundAuditCount and maxUrgentAuditCount read their sources at a time.
-	maxBackgroundAuditCount, maxUrgentAuditCount = 1, 4
+	// Of those for which no job waits, maxBackgroundAuditCount and maxUrgentAuditCount read their sources at a time.
+	// The limits on jobs bound the others, which need no permit.
+	maxBackgroundAuditCount, maxUrgentAuditCount = 1, 2
 	// A failed audit is repeated after auditRetryDelay, or after urgentAuditRetryDelay for a job that waits.
 	auditRetryDelay, urgentAuditRetryDelay = 5 * time.Minute, 2 * time.Second
 	maxEndedAuditCount                     = 50_000
@@ -29,9 +31,14 @@ type auditRun struct {
 	// background is done once a job waits for the audit, which is urgent from then on.
 	background context.Context
 	makeUrgent context.CancelFunc
+	// permits is nil, or the semaphore of which the audit holds one unit. Only the goroutine of the audit uses it.
+	permits *semaphore.Weighted
 
-	mutex sync.Mutex
-	state auditState
+	mutex       sync.Mutex
+	state       auditState
+	waiterCount int
+	// cancelPause is set by startPause.
+	cancelPause context.CancelFunc
 }
 
 type auditState struct {
@@ -64,6 +71,68 @@ func (r *auditRun) updateState(update func(*auditState)) {
 	r.state.changed = make(chan struct{})
 }
 
+// addWaiters changes the number of jobs that wait for the audit.
+func (r *auditRun) addWaiters(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.waiterCount += count; count > 0 && r.cancelPause != nil {
+		r.cancelPause()
+	}
+}
+
+// startPause returns false if a job waits for the audit. Otherwise the next such job calls cancel.
+func (r *auditRun) startPause(cancel context.CancelFunc) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancelPause = cancel
+	return r.waiterCount == 0
+}
+
+func (r *auditRun) acquirePermit(ctx context.Context, permits *semaphore.Weighted) error {
+	err := permits.Acquire(ctx, 1)
+	if err == nil {
+		r.permits = permits
+	}
+	return err
+}
+
+func (r *auditRun) releasePermit() {
+	if r.permits != nil {
+		r.permits.Release(1)
+	}
+	r.permits = nil
+}
+
+// waitForPermitOrJob returns once the audit has a permit, or a job waits for it. It fails with errAuditPaused after auditPauseTimeout.
+func (r *auditRun) waitForPermitOrJob(ctx context.Context, permits *semaphore.Weighted) error {
+	pause, cancel := context.WithTimeout(ctx, auditPauseTimeout)
+	defer cancel()
+	if r.permits == nil && r.startPause(cancel) && errors.Is(r.acquirePermit(pause, permits), context.DeadlineExceeded) {
+		return errAuditPaused
+	}
+	return ctx.Err()
+}
+
+// waitForInstant returns nil once the audit has covered the media time instant.
+func (r *auditRun) waitForInstant(ctx context.Context, instant time.Duration) error {
+	r.addWaiters(1)
+	defer r.addWaiters(-1)
+	for {
+		state := r.getState()
+		if state.coversInstant(instant) {
+			return nil
+		} else if state.err != nil {
+			return state.err
+		}
+		r.makeUrgent()
+		select {
+		case <-state.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // auditRegistry holds the audits of a worker by the key of their record.
 type auditRegistry struct {
 	backgroundPermits, urgentPermits *semaphore.Weighted
@@ -90,18 +159,21 @@ func (e *Executor) findOrStartAudit(title segment.TitleRef, instant time.Duratio
 	}
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
+	var auditedUntil time.Duration
 	if run := registry.pending[key]; run != nil {
 		return run
 	} else if run, hasEnded := registry.ended.GetIfPresent(key); hasEnded {
 		state := run.getState()
-		if state.err == nil || instant > 0 && state.coversInstant(instant) || time.Since(state.endedAt) < retryDelay {
+		hasFailedRecently := time.Since(state.endedAt) < retryDelay && !errors.Is(state.err, errAuditPaused)
+		if state.err == nil || instant > 0 && state.coversInstant(instant) || hasFailedRecently {
 			return run
 		}
+		auditedUntil = state.auditedUntil
 	}
 	if len(registry.pending) >= maxCount {
 		return nil
 	}
-	run := &auditRun{state: auditState{changed: make(chan struct{})}}
+	run := &auditRun{state: auditState{auditedUntil: auditedUntil, changed: make(chan struct{})}}
 	run.background, run.makeUrgent = context.WithCancel(e.publishContext)
 	registry.pending[key] = run
 	e.publishes.Go(func() {
@@ -126,24 +198,14 @@ type auditControl struct {
 func (c auditControl) StartAudit() { c.executor.findOrStartAudit(c.title, 0, false) }
 
 func (c auditControl) WaitForAudit(ctx context.Context, instant time.Duration) error {
-	run := c.executor.findOrStartAudit(c.title, instant, false)
-	if run == nil {
-		return errTooManyAudits
-	}
 	c.monitor.addReads(1)
 	defer c.monitor.addReads(-1)
 	for {
-		state := run.getState()
-		if state.coversInstant(instant) {
-			return nil
-		} else if state.err != nil {
-			return state.err
-		}
-		run.makeUrgent()
-		select {
-		case <-state.changed:
-		case <-ctx.Done():
-			return ctx.Err()
+		run := c.executor.findOrStartAudit(c.title, instant, false)
+		if run == nil {
+			return errTooManyAudits
+		} else if err := run.waitForInstant(ctx, instant); !errors.Is(err, errAuditPaused) {
+			return err
 		}
 	}
 }

@@ -134,3 +134,27 @@ func TestPendingAuditsAreBounded(t *testing.T) {
 		require.Len(t, executor.audits.pending, maxPendingAuditCount)
 	})
 }
+
+func TestHeldJobDoesNotWaitForTheAuditsOfOtherTitles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const titleCount = 40
+		executor := newAuditingExecutor(newRestorableStore(), auditingEncoder{auditCount: &atomic.Int32{}})
+		defer executor.Close()
+		var controls []auditControl
+		for number := range titleCount {
+			title := segment.NewTitleRef(fmt.Sprint("synthetic-", number+1), fake.Revision, testProfile, 0)
+			require.NoError(t, executor.Probe(t.Context(), title))
+			control, startTime := auditControl{executor: executor, title: title}, time.Now()
+			require.NoError(t, control.WaitForAudit(t.Context(), time.Minute))
+			require.Equal(t, time.Second, time.Since(startTime), title.ID)
+			controls = append(controls, control)
+		}
+		synctest.Wait()
+		require.Less(t, len(executor.audits.pending), titleCount/2, "audits without a job or a permit end")
+		for _, control := range controls {
+			startTime := time.Now()
+			require.NoError(t, control.WaitForAudit(t.Context(), time.Hour))
+			require.LessOrEqual(t, time.Since(startTime), auditStepCount*time.Second, control.title.ID)
+		}
+	})
+}
