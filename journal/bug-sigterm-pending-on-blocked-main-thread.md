@@ -1,0 +1,12 @@
+# A worker with a hung mount missed SIGTERM
+
+Found by repeating the script of [the blocked job](bug-hung-job-blocks-worker-exit.md): in 3 of 10 runs the worker exited only after 10 to 13 s.
+
+**Cause.** Linux delivers a signal to the main thread, on which Go also ran calls to the source. In a FUSE call, that thread
+keeps the signal pending, and no other thread is woken. The goroutine dumps showed a worker that had not begun to drain.
+
+**Fix.** The main goroutine is locked to the main thread, in every role.
+
+**Cost.** One more thread.
+
+**Test.** `TestOnlyTheMainGoroutineRunsOnTheMainThread`.
