@@ -35,16 +35,13 @@ const (
 	maxSilenceExtension                  = 2 * time.Second
 	// extraHeartbeatInterval applies to source.PreferFewRequests. Those reads last longer, and would mostly send heartbeats.
 	extraHeartbeatInterval = 350 * time.Millisecond
-	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
-	maxOwnerCount = 2
 	// transferTimeout is the further time that a response with ciphertext may take.
 	transferTimeout = 300 * time.Millisecond
 )
 
 // Client implements sealed.Peers.
 type Client struct {
-	// SilenceTimeout is the least time without a heartbeat after which the next owner is asked. It does not
-	// depend on the speed of the archive, so a slow archive gets no further requests.
+	// SilenceTimeout is the least time without a heartbeat after which the next owner is asked.
 	SilenceTimeout time.Duration
 	// MaxDirectCount is the number of workers above which calls pass through a relay, which bounds the connections.
 	MaxDirectCount int
@@ -52,12 +49,16 @@ type Client struct {
 	connections *rpc.ConnectionPool
 	members     atomic.Pointer[memberList]
 	// recentNeighbors holds the addresses that had a call within maxIdleTime.
-	recentNeighbors         *otter.Cache[string, struct{}]
+	recentNeighbors *otter.Cache[string, struct{}]
+	// stalledOwners holds the addresses of owners that have left a request unanswered which another owner has answered.
+	stalledOwners           *otter.Cache[string, struct{}]
 	failureCount, readBytes prometheus.Counter
 
 	mutex sync.Mutex
 	// responseDelay is the time by which first responses exceed the heartbeat interval, in nanoseconds.
 	responseDelay average.Moving
+	// loadTime is the duration of the successful calls of Load that exceed heartbeatInterval, in nanoseconds.
+	loadTime average.Moving
 }
 
 // NewClient returns a client without peers. metrics may be nil.
@@ -66,6 +67,9 @@ func NewClient(connections *rpc.ConnectionPool, metrics prometheus.Registerer) *
 		SilenceTimeout: defaultSilenceTimeout, MaxDirectCount: DefaultMaxDirectCount, connections: connections,
 		recentNeighbors: otter.Must(&otter.Options[string, struct{}]{
 			ExpiryCalculator: otter.ExpiryWriting[string, struct{}](maxIdleTime),
+		}),
+		stalledOwners: otter.Must(&otter.Options[string, struct{}]{
+			ExpiryCalculator: otter.ExpiryWriting[string, struct{}](ownerExclusionTime),
 		}),
 		failureCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "playhead_source_peer_failures_total", Help: "Requests for digests or manifests that their owner did not answer.",
@@ -120,26 +124,6 @@ func (c *Client) connect(address string) (workerpb.SliceServiceClient, error) {
 // HasOtherOwner implements sealed.Peers.
 func (c *Client) HasOtherOwner(id sealed.SliceID) bool {
 	return c.members.Load().findOwner(id, nil) != ""
-}
-
-// AskOwner implements sealed.Peers.
-func (c *Client) AskOwner(ctx context.Context, id sealed.SliceID, request []byte) (response []byte, address string) {
-	for failed := []string(nil); len(failed) < maxOwnerCount; failed = append(failed, address) {
-		if address = c.members.Load().findOwner(id, failed); address == "" {
-			break
-		}
-		nextHop, ownerAddress := c.findRoute(address)
-		message := &workerpb.LoadRequest{Data: request, OwnerAddress: ownerAddress}
-		if source.PrefersFewRequests(ctx) {
-			message.ExtraHeartbeatIntervalMs = uint32(extraHeartbeatInterval.Milliseconds())
-		}
-		response, err := c.callLoad(ctx, nextHop, message)
-		if err == nil {
-			return response, address
-		}
-		c.failureCount.Inc()
-	}
-	return nil, ""
 }
 
 func (c *Client) callLoad(ctx context.Context, address string, request *workerpb.LoadRequest) ([]byte, error) {

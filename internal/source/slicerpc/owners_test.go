@@ -1,0 +1,76 @@
+package slicerpc
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+// stallableOwner only sends heartbeats while isStalled is set.
+type stallableOwner struct {
+	workerpb.UnimplementedSliceServiceServer
+
+	isStalled atomic.Bool
+	callCount atomic.Int32
+}
+
+func (o *stallableOwner) Load(_ *workerpb.LoadRequest, stream grpc.ServerStreamingServer[workerpb.SealedMessage]) error {
+	for o.callCount.Add(1); o.isStalled.Load(); time.Sleep(heartbeatInterval / 8) {
+		if err := stream.Send(&workerpb.SealedMessage{}); err != nil {
+			return err
+		}
+	}
+	return stream.Send(&workerpb.SealedMessage{Data: []byte("digests")})
+}
+
+func TestStalledOwnerIsHedgedAndExcludedUntilItAnswers(t *testing.T) {
+	owners, addresses := map[string]*stallableOwner{}, []string{}
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server, address := rpc.Transport{}.NewServer(), listener.Addr().String()
+		t.Cleanup(server.Stop)
+		owners[address], addresses = &stallableOwner{}, append(addresses, address)
+		workerpb.RegisterSliceServiceServer(server, owners[address])
+		go func() { _ = server.Serve(listener) }()
+	}
+	connections := rpc.Transport{}.NewConnectionPool()
+	t.Cleanup(connections.Close)
+	client := NewClient(connections, nil)
+	// The load of the machine must not cause a silence.
+	client.SilenceTimeout, client.responseDelay.Mean, client.responseDelay.SampleCount = 2*time.Second, float64(time.Hour), 1
+	client.SetPeers("reader", addresses)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	getAnsweringOwner := func() *stallableOwner {
+		response, address := client.AskOwner(ctx, sealed.SliceID{}, nil)
+		require.Equal(t, "digests", string(response))
+		return owners[address]
+	}
+	first := getAnsweringOwner()
+	first.isStalled.Store(true)
+	for range 3 {
+		require.NotSame(t, first, getAnsweringOwner())
+	}
+	require.EqualValues(t, 2, first.callCount.Load())
+	first.isStalled.Store(false)
+	for getAnsweringOwner() != first {
+		time.Sleep(heartbeatInterval)
+	}
+}
+
+func TestHedgeDelayFollowsTheSpeedOfTheArchive(t *testing.T) {
+	client := NewClient(nil, nil)
+	require.Less(t, client.computeHedgeDelay(t.Context()), time.Second)
+	client.loadTime.AddSample(float64(2*time.Second), loadTimeSpan)
+	require.Greater(t, client.computeHedgeDelay(t.Context()), 4*time.Second)
+}
