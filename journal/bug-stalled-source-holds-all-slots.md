@@ -11,7 +11,7 @@ Schedulers prefer other workers to such a slot, because the fault can be the wor
 is free: it now bounds a gateway's calls, a worker's remuxes and their memory, and the loads of the source caches.
 
 **Cost.** A worker can hold two waiting encoders more for each slot, and late ones finish beside the slots' work when their source returns.
-Beyond two stalled titles for each slot, jobs keep their slots as before. One title alone gets two thirds of each shared limit, such as 21 calls
+[More than two stalled titles for each slot](bug-three-stalled-titles-stop-encodes.md) needed a further fix. One title alone gets two thirds of each shared limit, such as 21 calls
 to a worker. The effect on throughput was not measured.
 
 **Tests.** `internal/worker/slots/stall_test.go`, `TestStalledTitleLeavesCallsToOtherTitles`, `TestStalledContentLeavesLoadsToOtherContent`.

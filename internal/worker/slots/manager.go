@@ -75,6 +75,8 @@ type Manager struct {
 	// stalled holds the jobs that have freed their slots while they wait for input, and
 	// deferred those that do not start because their title has too many of them.
 	stalled, deferred []*job
+	// evictionTimes holds the time at which each title lost a stalled job to another title, for evictionMemoryTime.
+	evictionTimes map[segment.TitleRef]time.Duration
 	// publishes lists the unfinished publishes, oldest first.
 	publishes []publish
 	// joins holds the publishes whose segments still wait for their parts or their source.
@@ -100,7 +102,7 @@ type publish struct {
 
 // NewManager returns a manager that is connected to no scheduler.
 func NewManager(config Config, effects Effects) *Manager {
-	manager := &Manager{config: config, effects: effects}
+	manager := &Manager{config: config, effects: effects, evictionTimes: map[segment.TitleRef]time.Duration{}}
 	for scheduler := range config.SchedulerCount {
 		manager.links = append(manager.links, &link{scheduler: scheduler})
 	}

@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,8 +13,11 @@ import (
 const (
 	// stallTime is the time that a job waits for the input of one segment before it frees its slot.
 	stallTime = time.Second
-	// stalledJobsPerSlot bounds the memory of stalled encoders. Further stalled jobs keep their slots.
+	// stalledJobsPerSlot bounds the memory of stalled encoders.
 	stalledJobsPerSlot = 2
+	// A further stalled job evicts one that has waited for minEvictionTime. For evictionMemoryTime,
+	// the title of that one then starts no job that would need another eviction.
+	minEvictionTime, evictionMemoryTime = 3 * time.Second, 30 * time.Second
 	// maxDeferralTime is the time after which a deferred claim is released, because another worker may be able to read its source.
 	maxDeferralTime = time.Second
 )
@@ -23,8 +27,16 @@ func (j *job) isStalled() bool {
 	return j.isBlocked && j.readTime >= max(stallTime, j.busyTime) && (j.Track != segment.TrackManifest || j.Slack < 0)
 }
 
+// mayReadWholeSource is true for a review, and for the probe after a superseded version.
+func (j *job) mayReadWholeSource() bool {
+	return j.Track == segment.TrackManifest && (j.nextIndex > 0 || !j.Title.Generation.IsFirst())
+}
+
 // updateStalledJobs moves jobs between their slots and m.stalled.
 func (m *Manager) updateStalledJobs() {
+	maps.DeleteFunc(m.evictionTimes, func(_ segment.TitleRef, evictedAt time.Duration) bool {
+		return m.now-evictedAt >= evictionMemoryTime
+	})
 	for _, held := range slices.Clone(m.stalled) {
 		switch {
 		case held.isBlocked:
@@ -61,7 +73,11 @@ func (m *Manager) updateDeferredJobs() {
 }
 
 // isTitleStalled reports whether title has a stalled job, and with its running jobs has reached its limit.
+// That includes an evicted title while m.stalled is full.
 func (m *Manager) isTitleStalled(title segment.TitleRef) bool {
+	if _, isEvicted := m.evictionTimes[title]; isEvicted && !m.hasStalledCapacity() {
+		return true
+	}
 	stalledCount := countJobs(m.stalled, title)
 	return stalledCount > 0 && stalledCount+countJobs(m.running, title) >= m.computeTitleLimit()
 }
@@ -75,14 +91,26 @@ func (m *Manager) computeTitleLimit() int {
 	return max(stalledJobsPerSlot*m.config.SlotCount/(len(titles)+1), 1)
 }
 
+func (m *Manager) hasStalledCapacity() bool {
+	return len(m.stalled) < stalledJobsPerSlot*m.config.SlotCount
+}
+
 // ensureStalledCapacity reports whether m.stalled can take a job. If it is full, a title over its limit releases its latest one.
+// Otherwise it evicts a job, but none of the oldest SlotCount, so that jobs complete although every source is slow.
 func (m *Manager) ensureStalledCapacity() bool {
-	if len(m.stalled) < stalledJobsPerSlot*m.config.SlotCount {
+	if m.hasStalledCapacity() {
 		return true
 	}
 	limit := m.computeTitleLimit()
 	for _, held := range slices.Backward(m.stalled) {
 		if countJobs(m.stalled, held.Title) > limit {
+			m.releaseJob(held)
+			return true
+		}
+	}
+	for _, held := range m.stalled[m.config.SlotCount:] {
+		if held.readTime >= minEvictionTime && !held.mayReadWholeSource() {
+			m.evictionTimes[held.Title] = m.now
 			m.releaseJob(held)
 			return true
 		}

@@ -72,7 +72,29 @@ func TestStalledTitlesShareTheLimitOfStalledJobs(t *testing.T) {
 	h.requireLog("start 6 x1, cancel 2, release 2")
 	require.Zero(t, h.CountBusySlots())
 	h.stallClaims("fifth", 7)
-	require.Equal(t, 1, h.CountBusySlots())
+	h.requireLog("start 7 x1, cancel 5, release 5")
+	require.Zero(t, h.CountBusySlots())
+}
+
+func TestFurtherStalledTitlesEvictEachOtherButNotTheOldestJob(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	h.stallClaims("first", 1)
+	h.stallClaims("second", 2)
+	h.stallClaims("third", 3)
+	h.requireLog("start 1 x1, start 2 x1, start 3 x1")
+	h.advanceWithAnswers(time.Second)
+	h.requireLog("cancel 2, release 2")
+	h.pushClaims(0, newMustClaim(4, "second"), newMustClaim(5, "healthy"))
+	h.requireLog("start 5 x1")
+	h.HandleEncoded(h.now, 5)
+	h.HandlePublished(h.now, 5, 0, nil)
+	h.advanceWithAnswers(30 * time.Second)
+	h.stallClaims("second", 6)
+	h.requireLog("release 4, start 6 x1, cancel 3, release 3")
+	h.HandleBlocked(h.now, 1, false)
+	h.HandleEncoded(h.now, 1)
+	h.pushClaims(0, newMustClaim(7, "third"))
+	h.requireLog("start 7 x1")
 }
 
 func TestLookAheadWorkNeedsASlotAfterAStall(t *testing.T) {
