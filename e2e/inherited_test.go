@@ -39,3 +39,45 @@ func TestUnrepeatedParameterSetsOfALargeTitle(t *testing.T) {
 		}
 	}
 }
+
+func TestRemuxOfASupersededVersionIsGone(t *testing.T) {
+	t.Parallel()
+	const start, gopCount = 40, 60
+	for name, testCase := range map[string]struct{ repeatCount, index int }{
+		"the audit finds the change": {1, gopCount - 1},
+		"the remux finds the change": {0, start - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			archive := writeSampleArchive(t)
+			splice := mediatest.Splice{
+				Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: gopCount, Start: start, End: gopCount, FillerBytes: 70 << 20,
+				RepeatCount: testCase.repeatCount, HasEarlySets: true,
+			}
+			require.NoError(t, os.WriteFile(archive.getPath("clear.mp4"), splice.Generate(t, "clear.mp4"), 0o600))
+			runProgram(t, playheadPath, "manifest", "--identity", archive.identityFile,
+				"--aes-keys", writeGCMChunks(t, archive, "gcm"), archive.getPath("gcm.playhead"))
+			gateway := &client.Client{BaseURL: startCluster(t, archive.getUpArguments()...).Gateways[0]}
+			fetchURL := func(url string) httpResult { return sendRequest(t, http.MethodGet, gateway.BaseURL+url, nil) }
+			sampled, err := gateway.GetTitle(t.Context(), "gcm.playhead")
+			require.NoError(t, err)
+			require.NotNil(t, sampled.Original)
+			var status int
+			require.Eventually(t, func() bool {
+				status = fetchURL(sampled.Original.FormatSegmentURL(testCase.index)).Status
+				return status != http.StatusServiceUnavailable
+			}, changeTimeout, serverPollInterval)
+			require.Equal(t, http.StatusGone, status)
+
+			var title *client.Title
+			require.Eventually(t, func() bool {
+				title, err = gateway.GetTitle(t.Context(), sampled.ID)
+				return err == nil && title.Version != sampled.Version
+			}, changeTimeout, serverPollInterval)
+			require.Nil(t, title.Original)
+			track := title.Renditions[0]
+			file := slices.Concat(fetchURL(track.InitURL).Body, fetchURL(track.FormatSegmentURL(gopCount-1)).Body)
+			require.True(t, splice.MatchesGOP(t, gopCount-1, file))
+		})
+	}
+}

@@ -35,11 +35,10 @@ FLV and Matroska without cues are read once in the background, unless their keyf
 - A record from `seal` or `manifest`. Not built: `onboard`, which an existing archive uses, reads only the ends of a title, and `seal` can
   read a pipe whose index comes last.
 
-**Still wrong.** A title whose first keyframes have no in-band set gives no reason to wait, because default MP4 and Matroska files look the same. A seek
-past its change is wrong until the audit supersedes the version, or while the chunk with the change is missing. In a source over 64 MiB no audit reads a
-change between keyframes; only a job that meets it supersedes the version. Nor is a container audited that has no index, is not MPEG-TS, and repeats its sets at first.
+**Still wrong.** See [the second attempt](bug-inherited-parameter-sets-second-attempt.md).
 
 **Tests.** `TestSeekToAKeyframeWithoutSetsWaitsForTheAudit`, `TestOrdinarySeekDoesNotWaitForTheAudit`, `TestAuditTrustsNoUnreadChunkAndNoHint`,
 `TestSeekPastAChunkThatTheProbeCouldNotRead`, `TestAuditCoversEachPassageOfAJoinedSource`,
 `TestOneWorkerRepeatsTheAuditOfAKilledWorker`, `TestHeldJobFailsWithItsAudit`, `TestPendingAuditsAreBounded`.
 `TestUnrepeatedParameterSetsOfALargeTitle` expected an original and one 410 for GCM chunks. It now requires right frames from the first version.
+`TestRemuxOfASupersededVersionIsGone` covers the 410.

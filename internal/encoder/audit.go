@@ -11,9 +11,11 @@ type Auditor interface {
 	// never succeeds if one of them has failed. It uses only Title, File, Manifest and LoadIndexPage.
 	// It calls reportProgress regularly, with the media time up to which seeks are right, and stops if that fails.
 	Audit(ctx context.Context, job Job, reportProgress func(auditedUntil time.Duration) error) error
+	// AuditPackets is like Audit, but reads every video packet.
+	AuditPackets(ctx context.Context, job Job, reportProgress func(auditedUntil time.Duration) error) error
 }
 
-// AuditControl gives a job access to the audit of its title version.
+// AuditControl gives a job access to an audit of its title version.
 type AuditControl interface {
 	// StartAudit has the title audited in the background, unless that has happened. It does not block.
 	StartAudit()

@@ -71,8 +71,8 @@ type Job struct {
 	Threads int
 	// Suspension stops the job's use of CPU while more urgent work has its slot.
 	Suspension *Suspension
-	// Audit is nil if the output of the job is not stored.
-	Audit AuditControl
+	// Audit and PacketAudit control Auditor.Audit and Auditor.AuditPackets. They are nil if the output of the job is not stored.
+	Audit, PacketAudit AuditControl
 }
 
 // Advance removes the first part from the job, or else its first segment.

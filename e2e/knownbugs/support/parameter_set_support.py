@@ -6,9 +6,11 @@ import re
 import subprocess
 import time
 
-from source_support import IS_CONTROL, SetupError
+from source_support import SetupError
 
 CLIP_S, GOP_S, MIN_PSNR_DB, RETRY_TIMEOUT_S = 10, 2, 25, 60
+START_CODE = b"\0\0\0\1"
+DELIMITER, PPS_TYPE = START_CODE + b"\x09", 8
 
 
 def run_ffmpeg(*arguments, data=None):
@@ -56,16 +58,17 @@ def remove_parameter_sets(stream, kept_count):
     return b"".join(units)
 
 
-def write_title(path, min_bytes, size="640x360", quantizers=(20, 30), first_share=0.6):
-    """Returns the time of the change and the duration. In the control, every keyframe repeats its parameter sets."""
-    clips = [encode_clip(size, quantizer) for quantizer in quantizers]
-    counts = [math.ceil(min_bytes * share / len(clip)) for clip, share in zip(clips, (first_share, 1 - first_share))]
-    stream = b"".join(
-        clip * count if IS_CONTROL else remove_parameter_sets(clip, 2) + remove_parameter_sets(clip, 0) * (count - 1)
-        for clip, count in zip(clips, counts)
-    )
-    run_ffmpeg("-r", 25, "-f", "h264", "-i", "-", "-c", "copy", "-bsf:v", "setts=pts=DTS:dts=DTS", path, data=stream)
-    return counts[0] * CLIP_S, sum(counts) * CLIP_S
+def insert_pps(stream, delimiter_offset, clip):
+    """Returns stream with the PPS of clip in the packet that starts at delimiter_offset."""
+    pps = next(unit for unit in remove_parameter_sets(clip, 2).split(START_CODE)[1:] if unit[0] & 31 == PPS_TYPE)
+    offset = stream.index(START_CODE, delimiter_offset + 1)
+    return stream[:offset] + START_CODE + pps + stream[offset:]
+
+
+def write_mp4(path, clip, stream):
+    """Writes stream. clip only gives the container its parameter sets."""
+    options = f"-r 25 -f h264 -i - -c copy -bsf:v noise=drop=lt(n\\,{25 * CLIP_S}),setts=ts=DTS-STARTDTS"
+    run_ffmpeg(*options.split(), path, data=clip + stream)
 
 
 def decode_keyframe(path, number, data=None):

@@ -139,7 +139,7 @@ func auditHeads(scan *headScan, reportProgress func(time.Duration) error) error 
 		}
 		return err
 	}
-	err := scan.scanExtents(func() error {
+	err := scan.scanExtents(maxHeadBatchSize, func() error {
 		if isCheckDue(len(scan.heads), checkedCount) {
 			if err := checkHeads(); err != nil {
 				return err

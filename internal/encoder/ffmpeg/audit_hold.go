@@ -1,25 +1,55 @@
 package ffmpeg
 
 import (
+	"context"
 	"io"
 	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 )
+
+// maxHeldScanBytes is the size of the largest source whose seeks wait for the audit of every packet.
+const maxHeldScanBytes = 256 << 20
 
 // seekHold makes a seek wait for the audit of the packets before it, if the video has parameter sets in its packets, but
 // the keyframe at the seek has none. Other seeks do not wait: see journal/bug-inherited-parameter-sets.md.
 type seekHold struct {
 	// waitForAudit takes a media time. It is nil for a job that stores nothing.
 	waitForAudit func(instant time.Duration) error
+	// startPacketAudit is set for a source over maxHeldScanBytes, and waitForPacketAudit for another.
+	startPacketAudit   func()
+	waitForPacketAudit func(instant time.Duration) error
 	// hasReadDependentKeyframe is set by the view that watchKeyframes returns.
 	hasReadDependentKeyframe atomic.Bool
 	// seekTime is the media time at which the latest input of the video starts.
 	seekTime atomic.Int64
+}
+
+func newSeekHold(ctx context.Context, job encoder.Job) *seekHold {
+	hold, wholeFile := &seekHold{}, job.File
+	if job.Audit == nil || job.Track.Kind() != segment.KindVideo {
+		return hold
+	} else if file, isPassage := wholeFile.(*passageFile); isPassage {
+		wholeFile = file.File
+	}
+	hold.waitForAudit = func(instant time.Duration) error { return job.Audit.WaitForAudit(ctx, instant) }
+	if job.PacketAudit != nil && wholeFile.Size() > maxHeldScanBytes {
+		hold.startPacketAudit = job.PacketAudit.StartAudit
+	} else if job.PacketAudit != nil {
+		hold.waitForPacketAudit = func(instant time.Duration) error { return job.PacketAudit.WaitForAudit(ctx, instant) }
+	}
+	return hold
+}
+
+// needsPacketAudit reports whether a keyframe of video without parameter sets justifies a read of every packet.
+func needsPacketAudit(video *media.Video) bool {
+	return video != nil && video.MayHideSetChange() && !video.HasAllInheritedSets
 }
 
 // watchKeyframes returns a view of content that sets hasReadDependentKeyframe, if that is a transport stream.
@@ -65,7 +95,7 @@ func (r *titleReader) holdUnindexedSeek(start time.Duration) error {
 func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offset int64, instant time.Duration) error {
 	video, unread := r.data.Description.Video, r.data.UnreadRanges
 	followsUnreadRange := len(unread) > 0 && unread[0].Start < offset && video.MayHideSetChange()
-	if !video.HasInBandSets || !video.AwaitsAudit && !followsUnreadRange {
+	if !video.HasInBandSets || !video.AwaitsAudit && !needsPacketAudit(video) && !followsUnreadRange {
 		return nil
 	}
 	switch payload, err := readKeyframe(); {
@@ -75,6 +105,22 @@ func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offse
 		return problem.Errorf(problem.SourceDamaged, "the keyframe at %s takes its parameter sets from earlier packets, "+
 			"but the chunk at offset %d is missing or damaged", instant.Round(time.Millisecond), unread[0].Start)
 	default:
-		return r.hold.holdSeek(instant)
+		return r.holdDependentKeyframe(instant)
 	}
+}
+
+// holdDependentKeyframe is holdIndexedSeek for a keyframe that lacks its parameter sets.
+func (r *titleReader) holdDependentKeyframe(instant time.Duration) error {
+	video := r.data.Description.Video
+	if needsPacketAudit(video) && instant > video.Start-r.data.Description.Origin+media.TimestampPrecision {
+		if r.hold.waitForPacketAudit != nil {
+			return r.hold.waitForPacketAudit(instant)
+		} else if r.hold.startPacketAudit != nil {
+			r.hold.startPacketAudit()
+		}
+	}
+	if !video.AwaitsAudit {
+		return nil
+	}
+	return r.hold.holdSeek(instant)
 }

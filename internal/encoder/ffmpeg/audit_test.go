@@ -25,7 +25,7 @@ func (title *testTitle) runAudit(ctx context.Context, reportProgress func(time.D
 
 // inlineAudit implements encoder.AuditControl for one job. Each wait runs an audit.
 type inlineAudit struct {
-	title                 *testTitle
+	runAudit              func(ctx context.Context, reportProgress func(time.Duration) error) error
 	startCount, waitCount int
 }
 
@@ -33,7 +33,7 @@ func (a *inlineAudit) StartAudit() { a.startCount++ }
 
 func (a *inlineAudit) WaitForAudit(ctx context.Context, instant time.Duration) error {
 	a.waitCount++
-	err := a.title.runAudit(ctx, func(auditedUntil time.Duration) error {
+	err := a.runAudit(ctx, func(auditedUntil time.Duration) error {
 		if auditedUntil >= instant {
 			return errAuditSuffices
 		}
@@ -46,10 +46,17 @@ func (a *inlineAudit) WaitForAudit(ctx context.Context, instant time.Duration) e
 }
 
 // buildAuditedSegment returns the init segment and the segment at index.
-func (title *testTitle) buildAuditedSegment(t *testing.T, track segment.Track, index int) (_ []byte, _ *inlineAudit, err error) {
+func (title *testTitle) buildAuditedSegment(t *testing.T, track segment.Track, index int) ([]byte, *inlineAudit, error) {
+	job, audit := title.newJob(track, uint32(index), uint32(index+1)), &inlineAudit{runAudit: title.runAudit}
+	job.Audit = audit
+	file, err := title.buildFile(t, job)
+	return file, audit, err
+}
+
+// buildFile returns the init segment and the one segment of job.
+func (title *testTitle) buildFile(t *testing.T, job encoder.Job) (_ []byte, err error) {
 	var built []byte
-	job, audit := title.newJob(track, uint32(index), uint32(index+1)), &inlineAudit{title: title}
-	if job.Audit = audit; track.IsCopied() {
+	if job.Track.IsCopied() {
 		built, err = title.encoder.Remux(t.Context(), job)
 	} else {
 		err = title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
@@ -57,7 +64,7 @@ func (title *testTitle) buildAuditedSegment(t *testing.T, track segment.Track, i
 			return nil
 		})
 	}
-	return slices.Concat(title.Manifest.FindTrack(track).InitSegment, built), audit, err
+	return slices.Concat(title.Manifest.FindTrack(job.Track).InitSegment, built), err
 }
 
 func probeWithCopies(t *testing.T, title *testTitle) *testTitle {

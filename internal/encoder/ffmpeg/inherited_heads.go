@@ -60,8 +60,10 @@ func (s *parameterSearch) readHead(content *io.SectionReader, extent container.E
 }
 
 // scanExtents calls betweenReads before each batch but the first, and before each authentication. It stops if that fails.
-func (h *headScan) scanExtents(betweenReads func() error) error {
-	for batch := range slices.Chunk(h.extents, headBatchSize) {
+func (h *headScan) scanExtents(maxBatchSize int, betweenReads func() error) error {
+	for len(h.heads) < len(h.extents) {
+		batch := h.extents[len(h.heads):]
+		batch = batch[:min(len(batch), max(len(h.heads), headBatchSize), maxBatchSize)]
 		if len(h.heads) > 0 {
 			if err := betweenReads(); err != nil {
 				return err

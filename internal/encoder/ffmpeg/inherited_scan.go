@@ -2,10 +2,12 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -30,6 +32,8 @@ const (
 	maxSetPacketBytes = 256
 	// A scan reads the heads of headBatchSize packets, or rangeConcurrency ranges of whole packets, at a time.
 	headBatchSize, rangeConcurrency = 64, 4
+	// maxHeadBatchSize is the size to which the batches of an audit grow, so that a held seek waits for few round trips.
+	maxHeadBatchSize = 256
 	// After minHeadScanTime, a probe leaves the heads to an audit if the rest would take longer than headScanTimeout.
 	minHeadScanTime, headScanTimeout = 50 * time.Millisecond, 600 * time.Millisecond
 	// maxInheritedSetBytes bounds what a manifest holds.
@@ -81,15 +85,25 @@ func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []in
 	}
 	err := group.Wait()
 	for _, next := range ranges {
-		for index, packet := range slices.Backward(packets) { // Each range repeats the start of its first GOP.
-			if len(next) > 0 && packet.IsKeyframe && packet.Time == next[0].Time {
-				packets = packets[:index]
-				break
-			}
-		}
-		packets = append(packets, next...)
+		packets = appendRange(packets, next)
 	}
 	return packets, err
+}
+
+// appendRange omits redundant packets. next can repeat the start of the last GOPs of packets.
+func appendRange(packets, next []inheritance.Packet) []inheritance.Packet {
+	for index, packet := range slices.Backward(packets) {
+		if len(next) > 0 && packet.IsKeyframe && packet.Time == next[0].Time {
+			packets = packets[:index]
+			break
+		}
+	}
+	for _, packet := range next {
+		if len(packets) == 0 || !packet.IsRedundantAfter(packets[len(packets)-1]) {
+			packets = append(packets, packet)
+		}
+	}
+	return packets
 }
 
 // listHeadExtents returns the keyframes and the small packets before them, up to the first that is over maxBytes from the start.
@@ -131,11 +145,17 @@ func (p *titleProbe) summarizeForProbe(ctx context.Context, search *parameterSea
 			bounds[index] = video.Start + (end-video.Start)/time.Duration(len(bounds)-1)*time.Duration(index)
 		}
 		video.HasAllInheritedSets = true
-		return search.summarizeRanges(bounds...)
+		return search.summarizeReadablePackets(ctx, p.file, extents, bounds)
 	case len(extents) == 0:
 		return nil, p.sampleUnindexedSets(ctx)
 	case sparseSource != nil:
-		return scanHeads(newHeadScan(ctx, search, p.file, sparseSource, extents))
+		packets, err := scanHeads(newHeadScan(ctx, search, p.file, sparseSource, extents))
+		if err == nil && video.AwaitsAudit && !hasInBandSets(packets) {
+			scan := newHeadScan(ctx, search, p.file, sparseSource, selectSpliceCandidates(extents))
+			err = scan.scanExtents(headBatchSize, ctx.Err)
+			video.HasInBandSets = hasInBandSets(scan.listPackets())
+		}
+		return packets, err
 	default:
 		// Some encoders replace the container's parameter sets in their first packet, which the probe has read anyway.
 		video.AwaitsAudit = true
@@ -147,10 +167,48 @@ func (p *titleProbe) summarizeForProbe(ctx context.Context, search *parameterSea
 	}
 }
 
+// summarizeReadablePackets is summarizeRanges, plus the heads of the keyframes that it skips after a missing chunk.
+func (s *parameterSearch) summarizeReadablePackets(
+	ctx context.Context, file source.File, extents []container.Extent, bounds []time.Duration,
+) ([]inheritance.Packet, error) {
+	recorder := &unreadRecorder{File: file}
+	s.openSource = func() *io.SectionReader { return source.NewReader(ctx, recorder) }
+	packets, err := s.summarizeRanges(bounds...)
+	if err != nil || recorder.getFirstError() == nil {
+		return packets, err
+	}
+	gops := map[time.Duration][]inheritance.Packet{}
+	var keyframeTime time.Duration
+	for _, packet := range packets {
+		if packet.IsKeyframe {
+			keyframeTime = packet.Time
+		}
+		gops[keyframeTime] = append(gops[keyframeTime], packet)
+	}
+	scan := newHeadScan(ctx, s, file, cmp.Or(file.NewSparseReader(ctx), s.openSource()), extents)
+	if err = scan.scanExtents(headBatchSize, ctx.Err); err == nil {
+		_, err = scan.findChanges(nil) // It authenticates the heads that a change consists of.
+	}
+	for _, head := range scan.listPackets() {
+		if head.IsKeyframe && gops[head.Time] == nil {
+			gops[head.Time] = []inheritance.Packet{head}
+		}
+	}
+	packets = nil
+	for _, keyframeTime := range slices.Sorted(maps.Keys(gops)) {
+		packets = append(packets, gops[keyframeTime]...)
+	}
+	return packets, err
+}
+
+func hasInBandSets(packets []inheritance.Packet) bool {
+	return slices.ContainsFunc(packets, func(packet inheritance.Packet) bool { return packet.HasOtherSets(nil) })
+}
+
 // scanHeads sets AwaitsAudit if it returns only the first heads.
 func scanHeads(scan *headScan) ([]inheritance.Packet, error) {
 	startTime := time.Now()
-	err := scan.scanExtents(func() error {
+	err := scan.scanExtents(headBatchSize, func() error {
 		elapsed, doneCount := time.Since(startTime), len(scan.heads)
 		if doneCount > 0 && elapsed > minHeadScanTime &&
 			elapsed/time.Duration(doneCount)*time.Duration(len(scan.extents)-doneCount) > headScanTimeout {
@@ -185,8 +243,7 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 		video.InheritedSets, video.HasAllInheritedSets, video.AwaitsAudit = stored.InheritedSets, true, false
 		p.readsEveryPacket = true
 	}
-	video.HasInBandSets = video.HasInBandSets || len(video.InheritedSets) > 0 ||
-		slices.ContainsFunc(packets, func(packet inheritance.Packet) bool { return packet.HasOtherSets(nil) })
+	video.HasInBandSets = video.HasInBandSets || len(video.InheritedSets) > 0 || hasInBandSets(packets)
 	if err == nil && video.HasInBandSets && video.Codec == "h264" {
 		video.HasOpenGOPs, err = search.withReader(container.NewReader(p.source)).hasOpenGOPs(p.pages)
 	}

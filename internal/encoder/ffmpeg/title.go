@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -120,10 +119,7 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	}
 	program := mpeg.WatchProgram(mp4.ApplyPatches(source.NewReader(ctx, job.File), data.Patches), data.Program)
 	program = mpeg.SelectStreams(program, data.Description.ProgramStreamIDs)
-	hold := &seekHold{}
-	if job.Audit != nil && job.Track.Kind() == segment.KindVideo {
-		hold.waitForAudit = func(instant time.Duration) error { return job.Audit.WaitForAudit(ctx, instant) }
-	}
+	hold := newSeekHold(ctx, job)
 	var outliers *mpeg.OutlierFilter
 	if data.Description.IsMPEG() {
 		outliers = mpeg.NewOutlierFilter(program, data.Description)

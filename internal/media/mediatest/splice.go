@@ -48,6 +48,8 @@ type Splice struct {
 	GOPCount, Start, End, FillerBytes  int
 	// The first RepeatCount keyframes carry the parameter sets of the first encode too. It is at most Start.
 	RepeatCount int
+	// HasEarlySets moves the parameter sets of the keyframe at Start to the packet before it.
+	HasEarlySets bool
 
 	sequentialPixels []byte
 }
@@ -83,6 +85,9 @@ func (s *Splice) Generate(t testing.TB, name string) []byte {
 	filler := annexBSyntaxes[s.Codec].fillerHeader + strings.Repeat("\xff", s.FillerBytes/s.GOPCount/spliceGOPFrames) + "\x80"
 	var stream []byte
 	sets := map[int][]byte{0: firstSets, start: otherSets, end: firstSets}
+	if s.HasEarlySets {
+		sets[start-1], sets[start], first[start-1] = otherSets, nil, other[start-1]
+	}
 	for index := range s.RepeatCount {
 		sets[(index+1)*spliceGOPFrames] = firstSets
 	}

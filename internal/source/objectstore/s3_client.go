@@ -13,8 +13,8 @@ import (
 
 const (
 	s3Scheme = "s3://"
-	// maxIdleConnections covers the parallel read-ahead of a worker's slots.
-	maxIdleConnections = 64
+	// maxIdleConnections covers the parallel read-ahead of a worker's slots, and the concurrent reads of an audit.
+	maxIdleConnections = 256
 )
 
 // openS3 returns the store at BUCKET[/PREFIX]. It sends no request.

@@ -36,7 +36,7 @@ var (
 	errAuditStalled  = problem.Errorf(problem.SourceUnavailable, "the audit has made no progress for %s", auditStallTimeout)
 )
 
-// auditRecord is an object of segment.TrackAudit.
+// auditRecord is an object of segment.TrackAudit or segment.TrackPacketAudit.
 type auditRecord struct {
 	Format int `json:"format"`
 	// Nonce distinguishes the leases of two workers.
@@ -61,7 +61,7 @@ func (e *Executor) auditTitle(title segment.TitleRef, run *auditRun, isAfterProb
 		} else if err := e.scanSource(ctx, task, manifest, run); err != nil {
 			return err
 		}
-		_, err = e.publishAuditRecord(ctx, task, 0, auditRecord{})
+		_, err = e.publishAuditRecord(ctx, task, run.track, 0, auditRecord{})
 		return err
 	})
 	if errors.Is(err, errAuditRecorded) {
@@ -76,31 +76,31 @@ func (e *Executor) auditTitle(title segment.TitleRef, run *auditRun, isAfterProb
 func (e *Executor) waitForAuditTurn(ctx context.Context, task Task, run *auditRun, isAfterProbe bool) error {
 	for ; !run.isUrgent(); isAfterProbe = false {
 		if !isAfterProbe {
-			if err := e.checkAuditIsPending(ctx, task); err != nil {
+			if err := e.checkAuditIsPending(ctx, task, run.track); err != nil {
 				return err
 			}
 			_ = wait.Sleep(run.background, auditLeaseInterval) // The worker of the probe, or the holder of the lease, can be alive.
 		}
-		if run.acquirePermit(run.background, e.audits.backgroundPermits) != nil {
+		if run.acquirePermit(run.background, e.audits.backgroundPermits[run.track]) != nil {
 			break
 		}
-		hasTurn, err := isAfterProbe, e.checkAuditIsPending(ctx, task)
+		hasTurn, err := isAfterProbe, e.checkAuditIsPending(ctx, task, run.track)
 		if err == nil && !hasTurn {
-			hasTurn, err = e.takeAuditLease(ctx, task, computeAuditLeaseIndex(time.Now()))
+			hasTurn, err = e.takeAuditLease(ctx, task, run.track, computeAuditLeaseIndex(time.Now()))
 		}
 		if err != nil || hasTurn {
 			return err
 		}
 		run.releasePermit()
 	}
-	return e.checkAuditIsPending(ctx, task)
+	return e.checkAuditIsPending(ctx, task, run.track)
 }
 
 // checkAuditIsPending fails with errAuditRecorded if the version has passed an audit, and with problem.VersionGone
 // if it is superseded or purged. If a record is unreadable, it returns nil, because a duplicate audit is harmless.
-func (e *Executor) checkAuditIsPending(ctx context.Context, task Task) error {
+func (e *Executor) checkAuditIsPending(ctx context.Context, task Task, track segment.Track) error {
 	var record auditRecord
-	data, err := e.readSharedObject(ctx, task.Title.Key(segment.TrackAudit, 0), task.file.IsEncrypted())
+	data, err := e.readSharedObject(ctx, task.Title.Key(track, 0), task.file.IsEncrypted())
 	if err == nil && json.Unmarshal(data, &record) == nil && record.Format == auditRecordFormat {
 		return errAuditRecorded
 	}
@@ -112,11 +112,13 @@ func (e *Executor) checkAuditIsPending(ctx context.Context, task Task) error {
 	return ctx.Err()
 }
 
-func (e *Executor) takeAuditLease(ctx context.Context, task Task, index uint32) (isHolder bool, _ error) {
-	return e.publishAuditRecord(ctx, task, index, auditRecord{Nonce: rand.Text()})
+func (e *Executor) takeAuditLease(ctx context.Context, task Task, track segment.Track, index uint32) (isHolder bool, _ error) {
+	return e.publishAuditRecord(ctx, task, track, index, auditRecord{Nonce: rand.Text()})
 }
 
-func (e *Executor) publishAuditRecord(ctx context.Context, task Task, index uint32, record auditRecord) (isWinner bool, _ error) {
+func (e *Executor) publishAuditRecord(
+	ctx context.Context, task Task, track segment.Track, index uint32, record auditRecord,
+) (isWinner bool, _ error) {
 	record.Format = auditRecordFormat
 	data, err := json.Marshal(record)
 	if err != nil {
@@ -124,10 +126,10 @@ func (e *Executor) publishAuditRecord(ctx context.Context, task Task, index uint
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return e.commitObject(ctx, task, task.Title.Key(segment.TrackAudit, index), data)
+	return e.commitObject(ctx, task, task.Title.Key(track, index), data)
 }
 
-// scanSource runs encoder.Auditor.Audit, and meanwhile takes the lease of each next interval.
+// scanSource runs the audit of run.track, and meanwhile takes the lease of each next interval.
 func (e *Executor) scanSource(ctx context.Context, task Task, manifest *segment.Manifest, run *auditRun) error {
 	auditor, isAuditor := e.config.Encoder.(encoder.Auditor)
 	if !isAuditor {
@@ -139,16 +141,20 @@ func (e *Executor) scanSource(ctx context.Context, task Task, manifest *segment.
 	defer stallTimer.Stop()
 	leaseIndex, resumedAt := uint32(0), time.Now()
 	job := encoder.Job{Title: task.Title, Manifest: manifest, File: task.file, LoadIndexPage: e.newPageLoader(task, manifest)}
-	err := auditor.Audit(ctx, job, func(auditedUntil time.Duration) error {
+	audit := auditor.Audit
+	if run.track == segment.TrackPacketAudit {
+		audit = auditor.AuditPackets
+	}
+	err := audit(ctx, job, func(auditedUntil time.Duration) error {
 		run.updateState(func(state *auditState) { state.auditedUntil = max(state.auditedUntil, auditedUntil) })
 		stallTimer.Reset(auditStallTimeout)
 		idleTime := min(auditIdleFactor*time.Since(resumedAt), auditLeaseInterval/4)
 		if next := computeAuditLeaseIndex(time.Now().Add(auditLeaseInterval)); next != leaseIndex {
-			if err := e.checkAuditIsPending(ctx, task); err != nil {
+			if err := e.checkAuditIsPending(ctx, task, run.track); err != nil {
 				return err
 			}
 			leaseIndex = next
-			_, _ = e.takeAuditLease(ctx, task, next) // Without the lease, another worker only repeats the reads.
+			_, _ = e.takeAuditLease(ctx, task, run.track, next) // Without the lease, another worker only repeats the reads.
 		}
 		_ = wait.Sleep(run.background, idleTime)
 		err := run.waitForPermitOrJob(ctx, e.audits.urgentPermits)

@@ -28,6 +28,8 @@ var errTooManyAudits = problem.Errorf(problem.Busy, "the worker has %d pending a
 
 // auditRun is one attempt of this worker to have a title version audited.
 type auditRun struct {
+	// track is segment.TrackAudit or segment.TrackPacketAudit.
+	track segment.Track
 	// background is done once a job waits for the audit, which is urgent from then on.
 	background context.Context
 	makeUrgent context.CancelFunc
@@ -103,7 +105,8 @@ func (r *auditRun) releasePermit() {
 	r.permits = nil
 }
 
-// waitForPermitOrJob returns once the audit has a permit, or a job waits for it. It fails with errAuditPaused after auditPauseTimeout.
+// waitForPermitOrJob returns once the audit has a permit, or a job waits for it.
+// It fails with errAuditPaused after auditPauseTimeout.
 func (r *auditRun) waitForPermitOrJob(ctx context.Context, permits *semaphore.Weighted) error {
 	pause, cancel := context.WithTimeout(ctx, auditPauseTimeout)
 	defer cancel()
@@ -135,7 +138,9 @@ func (r *auditRun) waitForInstant(ctx context.Context, instant time.Duration) er
 
 // auditRegistry holds the audits of a worker by the key of their record.
 type auditRegistry struct {
-	backgroundPermits, urgentPermits *semaphore.Weighted
+	// backgroundPermits has a semaphore for each auditRun.track, so that no audit of keyframes waits for the read of a whole title.
+	backgroundPermits map[segment.Track]*semaphore.Weighted
+	urgentPermits     *semaphore.Weighted
 
 	mutex   sync.Mutex
 	pending map[cacheKey]*auditRun
@@ -144,15 +149,22 @@ type auditRegistry struct {
 
 func newAuditRegistry() *auditRegistry {
 	return &auditRegistry{
-		backgroundPermits: semaphore.NewWeighted(maxBackgroundAuditCount), urgentPermits: semaphore.NewWeighted(maxUrgentAuditCount),
-		pending: map[cacheKey]*auditRun{}, ended: otter.Must(&otter.Options[cacheKey, *auditRun]{MaximumSize: maxEndedAuditCount}),
+		backgroundPermits: map[segment.Track]*semaphore.Weighted{
+			segment.TrackAudit:       semaphore.NewWeighted(maxBackgroundAuditCount),
+			segment.TrackPacketAudit: semaphore.NewWeighted(maxBackgroundAuditCount),
+		},
+		urgentPermits: semaphore.NewWeighted(maxUrgentAuditCount),
+		pending:       map[cacheKey]*auditRun{},
+		ended:         otter.Must(&otter.Options[cacheKey, *auditRun]{MaximumSize: maxEndedAuditCount}),
 	}
 }
 
 // findOrStartAudit returns nil if the worker has too many audits. instant is the media time that a job waits for, or 0.
 // A new audit takes no lease and waits for no other worker if isAfterProbe.
-func (e *Executor) findOrStartAudit(title segment.TitleRef, instant time.Duration, isAfterProbe bool) *auditRun {
-	registry, key := e.audits, e.newEpochKey(title.Key(segment.TrackAudit, 0))
+func (e *Executor) findOrStartAudit(
+	title segment.TitleRef, track segment.Track, instant time.Duration, isAfterProbe bool,
+) *auditRun {
+	registry, key := e.audits, e.newEpochKey(title.Key(track, 0))
 	maxCount, retryDelay := maxPendingAuditCount, auditRetryDelay
 	if instant > 0 {
 		maxCount, retryDelay = 2*maxPendingAuditCount, urgentAuditRetryDelay
@@ -173,7 +185,7 @@ func (e *Executor) findOrStartAudit(title segment.TitleRef, instant time.Duratio
 	if len(registry.pending) >= maxCount {
 		return nil
 	}
-	run := &auditRun{state: auditState{auditedUntil: auditedUntil, changed: make(chan struct{})}}
+	run := &auditRun{track: track, state: auditState{auditedUntil: auditedUntil, changed: make(chan struct{})}}
 	run.background, run.makeUrgent = context.WithCancel(e.publishContext)
 	registry.pending[key] = run
 	e.publishes.Go(func() {
@@ -192,16 +204,17 @@ func (e *Executor) findOrStartAudit(title segment.TitleRef, instant time.Duratio
 type auditControl struct {
 	executor *Executor
 	title    segment.TitleRef
+	track    segment.Track
 	monitor  *inputMonitor
 }
 
-func (c auditControl) StartAudit() { c.executor.findOrStartAudit(c.title, 0, false) }
+func (c auditControl) StartAudit() { c.executor.findOrStartAudit(c.title, c.track, 0, false) }
 
 func (c auditControl) WaitForAudit(ctx context.Context, instant time.Duration) error {
 	c.monitor.addReads(1)
 	defer c.monitor.addReads(-1)
 	for {
-		run := c.executor.findOrStartAudit(c.title, instant, false)
+		run := c.executor.findOrStartAudit(c.title, c.track, instant, false)
 		if run == nil {
 			return errTooManyAudits
 		} else if err := run.waitForInstant(ctx, instant); !errors.Is(err, errAuditPaused) {

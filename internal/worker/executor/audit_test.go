@@ -24,9 +24,10 @@ const auditStepCount = 20
 // auditingEncoder waits for the audit up to heldUntil in each encode, if that is set.
 type auditingEncoder struct {
 	fake.Encoder
-	auditCount *atomic.Int32
-	auditErr   error
-	heldUntil  time.Duration
+	auditCount     *atomic.Int32
+	auditErr       error
+	packetAuditErr error
+	heldUntil      time.Duration
 }
 
 func (e auditingEncoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
@@ -54,6 +55,11 @@ func (e auditingEncoder) Audit(ctx context.Context, _ encoder.Job, reportProgres
 		}
 	}
 	return e.auditErr
+}
+
+func (e auditingEncoder) AuditPackets(ctx context.Context, job encoder.Job, reportProgress func(time.Duration) error) error {
+	e.auditErr = e.packetAuditErr
+	return e.Audit(ctx, job, reportProgress)
 }
 
 func newAuditingExecutor(store *restorableStore, auditor auditingEncoder) *Executor {
@@ -144,7 +150,7 @@ func TestHeldJobDoesNotWaitForTheAuditsOfOtherTitles(t *testing.T) {
 		for number := range titleCount {
 			title := segment.NewTitleRef(fmt.Sprint("synthetic-", number+1), fake.Revision, testProfile, 0)
 			require.NoError(t, executor.Probe(t.Context(), title))
-			control, startTime := auditControl{executor: executor, title: title}, time.Now()
+			control, startTime := auditControl{executor: executor, title: title, track: segment.TrackAudit}, time.Now()
 			require.NoError(t, control.WaitForAudit(t.Context(), time.Minute))
 			require.Equal(t, time.Second, time.Since(startTime), title.ID)
 			controls = append(controls, control)
@@ -156,5 +162,20 @@ func TestHeldJobDoesNotWaitForTheAuditsOfOtherTitles(t *testing.T) {
 			require.NoError(t, control.WaitForAudit(t.Context(), time.Hour))
 			require.LessOrEqual(t, time.Since(startTime), auditStepCount*time.Second, control.title.ID)
 		}
+	})
+}
+
+func TestRecordOfAnAuditDoesNotReplaceThePacketAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := probeAndKillWorker(t)
+		executor := newAuditingExecutor(store, auditingEncoder{auditCount: &atomic.Int32{}, packetAuditErr: encoder.ErrNeedsFullProbe})
+		defer executor.Close()
+		control := auditControl{executor: executor, title: testTitle, track: segment.TrackAudit}
+		require.NoError(t, control.WaitForAudit(t.Context(), time.Hour))
+		control.track = segment.TrackPacketAudit
+		control.StartAudit()
+		time.Sleep(time.Hour)
+		require.Equal(t, fullProbeCause, store.getText(t, segment.TrackSuperseded))
+		require.Empty(t, store.getText(t, segment.TrackPacketAudit))
 	})
 }

@@ -58,7 +58,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	if onPublished := task.OnPublished; probe.NeedsAudit {
 		task.OnPublished = func(index uint32, err error) {
 			if err == nil {
-				e.findOrStartAudit(task.Title, 0, true)
+				e.findOrStartAudit(task.Title, segment.TrackAudit, 0, true)
 			}
 			onPublished(index, err)
 		}

@@ -1,0 +1,45 @@
+# Unrepeated parameter sets before the audit ends, and between keyframes
+
+Left open by [the first fix](bug-inherited-parameter-sets.md). Both bugs are now narrower, and both remain: two valid files can differ in one
+packet only, so a seek is proven right only by a read of every packet before it. That cannot take 3 s for 40 GB.
+
+**Kept.**
+- A probe that cannot read all keyframes also reads the 64 at which the index suggests a splice: those after a GOP of unusual duration, then those at a
+  lasting change of size. An in-band set there holds the title's seeks for the audit. This is a heuristic. It was tried on generated
+  titles with a fixed GOP only, and has less to go by where scene cuts set the keyframes.
+- A held seek in an indexed title starts a second audit, of every packet, with its own record, leases and permit. The seek waits for it up to 256 MiB.
+- An audit reads up to 256 heads at a time instead of 64. Held seeks took 3.9 s (1 GB) and 6.2-6.4 s (40 GB) with 64.
+- A probe that reads every packet skipped up to 8 MiB after a missing chunk, and so missed a readable change. It now reads the heads of those keyframes.
+
+The titles of both scripts then had right frames (38.5 and 52.9 dB). The scripts now build titles that give no reason for doubt (11.9 and 15.3 dB).
+
+**Cost.** MP4 with 2 s GOPs in GCM chunks of 16 MiB, in an S3 mock in Go with 30 ms of latency and no limit on bandwidth. One worker, on 4 cores of a
+loaded machine. Ranges of three runs, in seconds: the first request of the title, and a cold seek to 89% in 360p.
+
+| Title | 97a6821 | Now |
+|---|---|---|
+| Default, 1 GB, 2 h | 0.17-0.22, 0.16-0.25 | 0.32-0.44, 0.15-0.34 |
+| Default, 7 GB, 3 h | 0.22-0.26, 0.23-0.24 | 0.39-0.40, 0.21-0.25 |
+| Default, 40 GB, 3 h | 0.20-0.29, 0.55-0.61 | 0.35-0.37, 0.48-0.51 |
+| The same, not sealed | 0.25-0.27, 0.49-0.54 | 0.27-0.29, 0.52-0.55 |
+| Sets only in the first packet (held), 249 MB | 0.17, 0.26-0.28 | 0.42-0.44, 0.93-1.19 |
+| The same, 1 GB | 0.16-0.18, 0.16-0.18 | 0.33-0.35, 1.48-1.62 |
+| The same, 40 GB | 0.18-0.20, 0.53-0.55 | 0.29-0.31, 2.38-2.67 |
+
+The audit of every packet of the 1 GB title took about 20 s and 2.3 s of CPU time, and read 1.9 GB, because a GCM chunk is authenticated first.
+A held seek still misses P4 on a slow source, and in a container without an index.
+
+**Rejected.**
+- A strict decode as a reason for doubt. Ten changes of x264 and x265 options were decoded with the wrong sets and every flag of ffmpeg's `-err_detect`.
+  It reported the four that break the syntax. It reported nothing for another CAVLC quantizer (15.5 dB), scaling matrix (10.1 dB) or chroma
+  offset (18.9 dB, and 20.5 dB in HEVC), nor for two nearly invisible ones.
+- The audit of every packet for every title. At the measured rate, each first play of 40 GB would read 76 GB, and seeks would still be wrong for 13 minutes.
+- Holding seeks for that audit above 256 MiB. At the rate of the 249 MB title, one would wait over 2 minutes at 40 GB.
+- A short hold of every seek. Not built: the held rows are its cost for each title and each worker until the audit is recorded, which leaves
+  a single-core worker no time for the encode, and the frames after its timeout are as wrong as before.
+- A record from `seal` or `manifest`. Not built: plain titles and those of `onboard` pass through neither.
+
+**Tests.** `TestPacketAuditFindsSetsBetweenKeyframes`, `TestOnlyAKeyframeWithoutSetsAfterInBandSetsNeedsAPacketAudit`,
+`TestProbeReadsTheKeyframeAtAChangeOfBitrate`, `TestKeyframeAfterAShortGOPIsTheFirstSpliceCandidate`, `TestProbeFindsAChangeAfterAMissingChunk`,
+`TestRecordOfAnAuditDoesNotReplaceThePacketAudit`, `TestRemuxOfASupersededVersionIsGone`. Expected to fail: `inherited_pps_before_audit`,
+`inherited_pps_between_keyframes`, `held_seek_waits_for_audit`, `TestSeekPastAChangeInAMissingChunk`.
