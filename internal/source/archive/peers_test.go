@@ -120,8 +120,9 @@ func testSharedChunkReads(t *testing.T, f *fixture) {
 		worker.client.SilenceTimeout = time.Minute // The byte counts must not depend on the load of the machine.
 	}
 	var readers sync.WaitGroup
+	// No read is within 256 KiB of the end of its slice, because its read-ahead would then end after the count.
 	for index, worker := range workers {
-		readers.Go(func() { assert.NoError(t, readFilm(t.Context(), t, worker.Catalog, plaintext, int64(index)*400_000)) })
+		readers.Go(func() { assert.NoError(t, readFilm(t.Context(), t, worker.Catalog, plaintext, int64(index)*350_000)) })
 	}
 	readers.Wait()
 	urgentBytes := countReadBytes(workers)
