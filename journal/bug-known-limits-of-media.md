@@ -6,9 +6,13 @@
 |---|---|---|
 | Damaged MPEG-TS plays concealed frames | 40 packets dropped from 20 s of H.264 | 499 of 500 frames show the number of ffmpeg's sequential decode, in which 206 are damaged. That is the documented behaviour of a receiver |
 | Audio clicks where two recordings were joined | Two MP2 transport streams of a sweep | The level drops for 14 ms, and for 16 ms in the sequential decode. It is the priming of the second recording |
-| Subtitles in legacy encodings can be garbled | One short cue in each of six Windows code pages | All six were refused, with a warning that names the remedy. The rare misdetection was not repeated. Its bytes are valid in two encodings, so only a tag in the file name can decide |
+| Subtitles in legacy encodings can be garbled | One short cue in each of six Windows code pages | All six were refused, with a warning that names the remedy. A package test repeats the misdetection with 60 equal cues. Its bytes are valid in two encodings, so only a tag in the file name can decide |
 | One cue point for two subtitles with the same start | `mkvinfo` on files of ffmpeg 5.1 and 7.1 | Does not occur: each subtitle has its own. TestSeekShowsTheLongerOfTwoSimultaneousSubtitles |
 | A long Matroska subtitle without cue points is missing after a seek | A cue of 38 s across 130 MB, with a short one within it | See bug-long-subtitle-without-cue-points.md |
+| WMA is 77 to 93 ms off, varying between segments | Pulses in 300 s of WMA and WMV, nine segments each | Does not vary: the 16 ms between segments are their offsets on the AAC frame grid. Audio-only WMA is a constant 46 ms late, as its timestamps state |
+| ASF from GStreamer is refused | `avenc_wmv2`, `avenc_wmav2` and `asfmux` | The file has its audio at 0 and its video at 1,000 h. The refusal names that duration |
+| MPEG-4 with B-frames and dropped frames in AVI plays one gap late | A filter that gives each frame the DTS of its own packet | It fixed that file, and made the same slides from x264 play late, so it was removed. AVI has no PTS, and the two encoders use other conventions. Both play as in a sequential decode |
+| Variable-rate MPEG-PS differs from a sequential decode | 40 s with large and with small frames | Large: no frame differs. Small: 195 of 1,000 frames are off by up to 21, and 108 in the sequential decode. The file has no times for them. Open |
 
 Not tried again: a neighbouring frame after a seek in Chromium, the shift of `--b-frames` in hls.js, full range on a canvas in Firefox, and skipped
 blocks in a still scene. The first three are behaviours of players with right segments, and the last had 46 dB against the right frame.
@@ -18,3 +22,18 @@ A tester's lead that H.264 with pauses in AVI and WMV, and AAC in a cut AVI file
 such files were within one frame and 0.1 s of it.
 
 The differential tests passed 200 further seeds (7000 to 7199), and 100 each with sparse, poorly interleaved video and with edit lists.
+
+## Open
+
+Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_media_test.go or internal/media/subtitles.
+
+| Limit | Why it stays |
+|---|---|
+| Silence that an earlier release stored for a chunk that is now lost; a small timestamp jump in a lost chunk; untimed frames in MPEG-PS; two code pages that fit | The readable bytes do not hold the answer |
+| Samples of a review, of an MPEG stream or of frame rates miss something; displaced Matroska audio | A fix needs a read of the whole source. Not attempted |
+| A CEA-608 caption of over 32 s; an orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
+
+## Further inputs
+
+Each of the 16 reproductions of wrong answers in media formats was run with two other inputs, plain and sealed, on a real cluster. They have another codec
+(such as HEVC, MPEG-2, MPEG-4, VP9, Opus, AC-3 or ALAC), container or size. All 64 matched the sequential decode, or the frame numbers, sweep or colour in the source.

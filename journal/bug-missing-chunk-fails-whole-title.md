@@ -16,7 +16,8 @@
   restart at a packet, and FLV gets the prefix's configuration tags. In fragmented MP4 and Matroska, a `free` box or Void element replaces the bytes
   between the header and the range, because offsets there are absolute. Segments play from the second keyframe and the latest start of a stream on.
 - **Refused:** a range with other streams, with timestamps that fall, or after video that inherits decoder state. In an MPEG stream, also one whose
-  timestamps advance by over four times the mean duration of the missing bytes plus 10 s. A smaller jump inside the chunk plays as a gap until the chunk returns.
+  timestamps differ by over 5 s from the mean duration of the missing bytes. With a first limit of four times that duration, a tester (a model) got segments
+  that were 15 s late. A smaller jump inside the chunk cannot be told from a change of the bit rate, and still shifts them: `TestJumpInAMissingChunkShiftsNoSegment`.
 - **Cost:** up to 16 more probes for such a title. Not measured.
 - **Test:** `TestSegmentsAfterMissingChunksMatchTheIntactSource`. With two gaps, the video has the bytes of the intact source's segments.
 

@@ -152,3 +152,10 @@ func TestPauseOfAProgramStreamHoldsTheFrameBeforeIt(t *testing.T) {
 	title := probeTitle(t, recordingPart{0, 10, options}.generateSource(t, "mpg"))
 	require.Equal(t, []int{49}, slices.Compact(title.decodeSegment(t, 1)))
 }
+
+func TestSlidesInOneShortRangeOfALargeTransportStreamGetATrack(t *testing.T) {
+	t.Parallel()
+	// The look-ahead holds all frames until the end. The null packets make the source large.
+	data := generateFile(t, "ts", "-f lavfi -i color=s=64x48:r=1/50:d=150 -f lavfi -i sine=d=200 -c:v libx264 -c:a mp2 -b:a 64k")
+	require.NotNil(t, probeTitle(t, padTransportStream(data, 0x101, 100<<20)).Manifest.FindTrack(segment.Track360p))
+}

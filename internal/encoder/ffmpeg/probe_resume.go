@@ -21,9 +21,9 @@ import (
 const (
 	// maxResumeProbeCount bounds the probes of all ranges after the prefix.
 	maxResumeProbeCount = 16
-	// In an MPEG stream, a gap contains a discontinuity if its timestamps advance by more than
-	// maxGapDurationRatio times the mean duration of its bytes, plus maxGapExcess.
-	maxGapDurationRatio, maxGapExcess = 4, 10 * time.Second
+	// In an MPEG stream, a gap can contain a discontinuity unless its timestamps advance by the
+	// mean duration of its bytes, to within maxGapDeviation. That is half of the smallest forward jump that is removed.
+	maxGapDeviation = 5 * time.Second
 )
 
 // paddedFile replaces a range of a file with padding.
@@ -144,7 +144,7 @@ func (p passage) isContinuedBy(next *media.Description, origin time.Duration, of
 	isSameStream := func(a, b *media.Stream) bool { return a.ID == b.ID && a.Codec == b.Codec && !b.HasUnreliableSeeks }
 	meanGapDuration := time.Duration(float64(p.End) * float64(offset-p.getEndOffset()) / float64(p.getEndOffset()))
 	return slices.EqualFunc(p.Data.Description.ListMediaStreams(), next.ListMediaStreams(), isSameStream) &&
-		next.Origin-origin >= p.End && (!next.IsMPEG() || next.Start-origin-p.End <= maxGapDurationRatio*meanGapDuration+maxGapExcess)
+		next.Origin-origin >= p.End && (!next.IsMPEG() || (next.Start-origin-p.End-meanGapDuration).Abs() <= maxGapDeviation)
 }
 
 // findCompleteStart returns the timestamp from which a passage after a gap has the packets of all its streams.

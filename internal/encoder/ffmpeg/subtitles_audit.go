@@ -39,9 +39,8 @@ func auditLongCues(ctx context.Context, job encoder.Job, data titleData, reportP
 		return nil
 	}
 	reader := container.NewReader(source.NewReader(ctx, job.File))
-	probedCount := data.Matroska.CountLongCues() // A probe lists those before an unreadable chunk.
 	checkCount := func() error {
-		if data.Matroska.CountLongCues() > probedCount {
+		if data.Matroska.CountLongCues() > 0 {
 			return fmt.Errorf("%w: a subtitle without a cue point lasts beyond the search of a seek", encoder.ErrNeedsFullProbe)
 		}
 		return nil

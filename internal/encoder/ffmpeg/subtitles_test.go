@@ -139,6 +139,13 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	}
 	require.NoError(t, title.runAudit(t.Context(), ignoreProgress))
 	require.Equal(t, longCue, title.encodeCues(t, 4))
+	job, auditedUntil := title.newJob(segment.TrackManifest, 0, 1), time.Duration(0)
+	job.File = gappedFile{title.file, []source.Range{{Start: 32 << 20, End: 48 << 20}}}
+	require.ErrorContains(t, title.encoder.Audit(t.Context(), job, func(instant time.Duration) error {
+		auditedUntil = instant
+		return nil
+	}), "is missing")
+	require.Greater(t, auditedUntil, 2*title.Manifest.Duration, "the audit must release the seeks after a missing chunk")
 
 	title = probeSource(24, "05")
 	require.True(t, title.NeedsAudit)

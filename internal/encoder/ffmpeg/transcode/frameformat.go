@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -69,7 +68,8 @@ type formatMonitor struct {
 	width, height int
 	graphCount    int
 	change        *formatChangeError
-	sizeErr       error
+	// largerFrame is the first frame that exceeds the ladder, or nil.
+	largerFrame *media.FrameFormat
 }
 
 func (m *formatMonitor) visitLine(line string) {
@@ -87,8 +87,8 @@ func (m *formatMonitor) visitLine(line string) {
 		m.width, _ = strconv.Atoi(match[4])
 		m.height, _ = strconv.Atoi(match[5])
 		frame := media.FrameFormat{Width: m.width, Height: m.height, PixelAspectRatio: pixelWidth / max(pixelHeight, 1)}
-		if m.ladderVideo != nil && m.sizeErr == nil && ExceedsLadder(m.ladderVideo, frame) {
-			m.sizeErr = fmt.Errorf("%w: frame %d has %dx%d pixels", encoder.ErrNeedsFullProbe, m.frameNumber, m.width, m.height)
+		if m.ladderVideo != nil && m.largerFrame == nil && ExceedsLadder(m.ladderVideo, frame) {
+			m.largerFrame = &frame
 		}
 	} else if match := colorLine.FindStringSubmatch(line); match != nil && m.change == nil && m.width > 0 {
 		format := m.format
@@ -106,8 +106,6 @@ func (m *formatMonitor) checkFrames(endFrame int64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case m.sizeErr != nil:
-		return m.sizeErr
 	case m.graphCount > 1:
 		return errGraphRestarted
 	case m.hasOrientation != nil && m.hasOrientation.Load():

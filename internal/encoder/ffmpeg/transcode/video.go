@@ -98,6 +98,13 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 		}
 	}
 	err := r.TryInputs(ctx, timeRange, attempt)
+	if frame, isLarger := errors.AsType[*largerFrameError](err); isLarger {
+		if err := r.confirmLargerFrame(ctx, frame, r.buildVideoTimeRange(r.video, r.findNextFrame(), endFrame)); err != nil {
+			return err
+		}
+		r.LadderVideo = nil
+		err = r.TryInputs(ctx, timeRange, attempt)
+	}
 	if errors.Is(err, ErrForeignHeaders) && !r.hasInBandHeaders {
 		r.hasInBandHeaders = true
 		if err = r.TryInputs(ctx, timeRange, attempt); err == nil {
@@ -231,6 +238,8 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, damage *damageMonitor, form
 		}
 		start, end := j.computeFrameRange(j.Segments.Start + 1)
 		if err := cmp.Or(damage.checkSegment(j.Segments.Start), validateSamples(samples, start, end)); err != nil {
+			return err
+		} else if err := formats.checkSize(damage.in); err != nil {
 			return err
 		}
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {

@@ -7,11 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/problem"
 )
 
 // MaxProbedCueBytes is the size up to which a probe calls FindLongCues.
 const MaxProbedCueBytes = maxScanBytes
+
+// damageStepBytes is the distance between the attempts to read on after an unreadable chunk.
+const damageStepBytes = 1 << 20
 
 // AwaitsLongCues reports whether a search can miss a subtitle that FindLongCues would list.
 func (i *Index) AwaitsLongCues() bool {
@@ -33,6 +38,7 @@ func (i *Index) CountLongCues() (count int) {
 
 // FindLongCues reads the whole source, and sets SubtitleTrack.LongCues of each track that awaits them. After each few megabytes,
 // it calls reportProgress with the timestamp up to which they are complete. It stops at its error or at a malformed element.
+// It returns the error of an unreadable chunk only after it has read the others.
 func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(timestamp time.Duration) error) error {
 	const stepBytes, stepsPerReport = 1 << 20, 8
 	blocks := map[int64][]container.Sample{}
@@ -54,7 +60,7 @@ func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(times
 	latest, earliestSinceReport := int64(0), int64(math.MaxInt64)
 	var progressErr error
 	reader.PlanReads()
-	err := scanBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
+	damageErr, err := scanReadableBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
 		if sample.Offset >= int64(len(checkpoints))*stepBytes {
 			checkpoints = append(checkpoints, container.Sample{Offset: sample.Offset, PTS: latest})
 			if len(checkpoints)%stepsPerReport == 0 {
@@ -74,8 +80,29 @@ func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(times
 	if err = cmp.Or(err, progressErr); err == nil {
 		checkpoints = append(checkpoints, container.Sample{Offset: reader.Size(), PTS: latest})
 		setLongCues(true)
+		err = reportProgress(i.Timescale.ConvertToDuration(latest) + media.MaxInterleaveError)
 	}
-	return err
+	return cmp.Or(err, damageErr)
+}
+
+// scanReadableBlocks is scanBlocks that resumes at the first cluster after an unreadable chunk, whose error is damageErr.
+func scanReadableBlocks(
+	reader *container.Reader, offset int64, visit func(trackNumber int64, sample container.Sample) bool,
+) (damageErr, err error) {
+	for err == nil && offset < reader.Size() {
+		var cluster container.Sample
+		if cluster, err = searchCluster(reader, offset, reader.Size()); err == nil {
+			err = scanBlocks(reader, cluster.Offset, func(trackNumber int64, sample container.Sample) bool {
+				offset = sample.Offset
+				return visit(trackNumber, sample)
+			})
+		}
+		if problem.GetCode(err) != problem.SourceDamaged {
+			break
+		}
+		damageErr, err, offset = cmp.Or(damageErr, err), nil, offset+damageStepBytes
+	}
+	return damageErr, err
 }
 
 // selectLongCues returns the blocks that subtitleSearch.addUnindexedBlocks does not reach from their ends.

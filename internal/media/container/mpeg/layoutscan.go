@@ -12,6 +12,9 @@ import (
 // maxLateStreamCount bounds the searches and processes for streams that the start of a source lacks.
 const maxLateStreamCount = 8
 
+// maxVideoSearchBytes holds over five hours of audio at 384 kbit/s.
+const maxVideoSearchBytes = 1 << 30
+
 // LateStream is a stream that starts after the part of the source that ffmpeg analyses.
 type LateStream struct {
 	// ID and StartOffset are those of media.Stream.
@@ -30,6 +33,9 @@ func ScanLayout(source *io.SectionReader, description *media.Description) (layou
 	if len(bounds) == 0 || err != nil {
 		return layout, nil, err
 	}
+	if err := s.findListedVideo(description); err != nil {
+		return layout, nil, err
+	}
 	layout = Layout{Spans: s.spans, Checkpoints: s.listCheckpoints(bounds)}
 	lateIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.firstOffsets)), description.IsStreamKnown)
 	for _, id := range lateIDs[:min(len(lateIDs), maxLateStreamCount)] {
@@ -40,6 +46,23 @@ func ScanLayout(source *io.SectionReader, description *media.Description) (layou
 		lateStreams = append(lateStreams, late)
 	}
 	return layout, lateStreams, nil
+}
+
+// findListedVideo reads up to the first packet of a video stream that the program map lists, if description has no video.
+// An encoder's look-ahead can put all slides of a lecture in one short range, which the samples miss.
+func (s *search) findListedVideo(description *media.Description) error {
+	index := slices.IndexFunc(description.Listed, func(stream media.ListedStream) bool { return stream.Type == "video" })
+	if index < 0 || description.Video != nil {
+		return nil
+	}
+	for offset := int64(0); offset < min(s.source.Size(), maxVideoSearchBytes); offset += maxSearchBytes {
+		if first, isSeen := s.firstOffsets[description.Listed[index].ID]; isSeen && first < offset {
+			break
+		} else if _, _, err := s.readHeaders(max(offset-transportPacketBytes, 0), offset+maxSearchBytes+maxHeaderBytes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListLayoutWarnings returns the elements of media.Description.Warnings for what ScanLayout can have missed.

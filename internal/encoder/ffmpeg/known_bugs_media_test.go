@@ -1,0 +1,145 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// expectSymptom is knownbug.Expect for a condition.
+func expectSymptom(t *testing.T, isPresent bool, format string, arguments ...any) {
+	t.Helper()
+	var symptom error
+	if isPresent {
+		symptom = fmt.Errorf(format, arguments...)
+	}
+	knownbug.Expect(t, symptom)
+}
+
+func TestReviewFindsSilenceWhoseAudioIsInAMissingChunk(t *testing.T) {
+	t.Parallel()
+	const options = "-f lavfi -i %s=r=16000:d=60 -c:a pcm_s16le"
+	title := probeTitle(t, generateFile(t, "mkv", options, "sine"))
+	stored, err := probeTitle(t, generateFile(t, "mkv", options, "anullsrc")).encodeRun(t, firstAudioTrack, 15, 16)
+	require.NoError(t, err)
+	job := title.newJob(firstAudioTrack, 15, 16)
+	job.File = gappedFile{title.file, []source.Range{{Start: title.file.Size() / 3, End: title.file.Size() * 2 / 3}}}
+	err = title.encoder.ReviewSegment(t.Context(), job, stored[0], firstRepairingRevision)
+	require.Error(t, err)
+	expectSymptom(t, !errors.Is(err, segment.ErrSuperseded), "the silent segment stays: %v", err)
+}
+
+func TestJumpInAMissingChunkShiftsNoSegment(t *testing.T) {
+	t.Parallel()
+	const options = "-f lavfi -i color=gray:s=64x48:d=20,noise=alls=40:allf=t -c:v mpeg2video -q:v 2 -output_ts_offset %d"
+	data := slices.Concat(generateFile(t, "ts", options, 0), generateFile(t, "ts", options, 18))
+	title, size := newTestTitle(t, data), int64(len(data))
+	file := gappedFile{title.file, []source.Range{{Start: size * 45 / 100, End: size * 55 / 100}}}
+	probed, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, file)
+	require.NoError(t, err)
+	expectSymptom(t, probed.Manifest.Duration.Seconds() < 39, "the last frame is at %s, expected 40s", probed.Manifest.Duration)
+}
+
+// padTransportStream adds null packets after each packet with streamID, up to about sizeBytes if those are the majority.
+func padTransportStream(data []byte, streamID uint16, sizeBytes int) (padded []byte) {
+	nullPackets := bytes.Repeat(append([]byte("\x47\x1F\xFF\x10"), make([]byte, 184)...), sizeBytes/len(data))
+	for packet := range slices.Chunk(data, 188) {
+		if padded = append(padded, packet...); binary.BigEndian.Uint16(packet[1:])&0x1FFF == streamID {
+			padded = append(padded, nullPackets...)
+		}
+	}
+	return padded
+}
+
+func TestForwardJumpsBetweenTheSamplesAreRemoved(t *testing.T) {
+	t.Parallel()
+	const partCount, partSeconds = 7, 90
+	var data []byte
+	for index := range partCount {
+		data = append(data, generateFile(t, "ts", "-f lavfi -i color=s=64x48:r=5:d=%d -g 1 -output_ts_offset %d",
+			partSeconds, (partSeconds+10)*index+index*(index+1)/2)...)
+	}
+	require.InDelta(t, partCount*partSeconds, probeTitle(t, data).Manifest.Duration.Seconds(), 1)
+	duration := probeTitle(t, padTransportStream(data, 0x100, 280<<20)).Manifest.Duration
+	expectSymptom(t, duration.Seconds() > partCount*partSeconds+1, "the title lasts %s, expected 630s", duration)
+}
+
+func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=96x64:r=30:d=320 "+
+		"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v rawvideo"))
+	rate := title.Manifest.Tracks[0].FrameRate
+	expectSymptom(t, rate.Frames < 30*rate.Seconds, "the frame rate is %v, expected 30 fps", rate)
+}
+
+func TestCaptionOfOver32SecondsIsInAllItsSegments(t *testing.T) {
+	t.Parallel()
+	captions := writeTemporaryFile(t, "a.scc", []byte("Scenarist_SCC V1.0\n\n00:00:00:00\t9420 9452 4f4f 942f\n\n"+
+		"00:00:02:00\t8080\n\n00:00:50:00\t942c\n\n00:00:58:00\t8080\n\n"))
+	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
+	require.Contains(t, title.encodeCues(t, 12), "OO")
+	expectSymptom(t, !strings.Contains(title.encodeCues(t, 22), "OO"), "segment 22 lacks the caption")
+}
+
+func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
+	t.Parallel()
+	var joined []byte
+	// The audio from 100 to 400 s is stored before the video of that time.
+	for _, bounds := range [][]any{{0, 100, 0, 400}, {100, 600, 400, 600}} {
+		part := generateFile(t, "mkv", "-f lavfi -i color=s=480x360:r=1:d=600 -f lavfi -i sine=r=8000:d=600 -vf trim=%d:%d "+
+			"-af atrim=%d:%d -fps_mode vfr -max_interleave_delta 0 -c:v rawvideo -c:a pcm_s16le -live 1", bounds...)
+		if joined != nil {
+			clusterID := []byte("\x1F\x43\xB6\x75")
+			_, part, _ = bytes.Cut(part, clusterID)
+			joined = append(joined, clusterID...)
+		}
+		joined = append(joined, part...)
+	}
+	title := probeTitle(t, generateFile(t, "mkv", "-i %s -c copy -max_interleave_delta 1", writeTemporaryFile(t, "a.mkv", joined)))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 10))), float32(0.05))
+	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
+	expectSymptom(t, peak < 0.01, "segment 195 is silent")
+}
+
+func TestOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
+	t.Parallel()
+	source := orientedSource{"h264", "mkv", "open-gop=1:bframes=2", 175, map[int]orientationMessage{40: halfTurnMessage}}
+	title := probeTitle(t, source.generateSource(t))
+	pixels := runFFmpeg(t, title.encodeWithInit(t, segment.Track360p, 2), "-i - -vf crop=2:2:0:0,format=gray -f rawvideo -")
+	expectSymptom(t, pixels[0] > 127, "segment 2 has the orientation of the first frame")
+}
+
+func TestSubtitlesWithoutCuePointsWaitForNoAudit(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, runFFmpeg(t, nil, "-f lavfi -i color=s=640x480:r=25:d=24 -i %s -c:v rawvideo -c:s copy -f matroska -",
+		writeTemporaryFile(t, "a.srt", []byte("1\n00:00:20,000 --> 00:00:21,000\nshort\n"))))
+	_, audit, err := title.buildAuditedSegment(t, segment.NewTrack(segment.KindSubtitles, 0), 11)
+	require.NoError(t, err)
+	expectSymptom(t, audit.waitCount > 0, "segment 11 waits for a read of the source before it")
+}
+
+func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
+	t.Parallel()
+	isKept := func(number int) bool { return number%50 < 20 || number%7 == 0 }
+	source := signal{extension: "mpg", options: "-c:a mp2", videoFilter: "select='lt(mod(n,50),20)+not(mod(n,7))'"}
+	var wrongCount, expected int
+	for index, number := range decodeFrameNumbers(t, probeTitle(t, source.generateSource(t)).encodeTrack(t, segment.Track360p, 4)) {
+		if isKept(index) {
+			expected = index
+		}
+		if number != expected {
+			wrongCount++
+		}
+	}
+	expectSymptom(t, wrongCount > 5, "%d frames are shown at another time", wrongCount)
+}
