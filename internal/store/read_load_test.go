@@ -131,3 +131,37 @@ func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
 		knownbug.Report(f.t, fmt.Errorf("a publish took %v during the election, expected less than %v", faultLatency, maxTimelyLatency))
 	}
 }
+
+// The reads in flight need 13 s of the links, which exceeds the timeout for an unresponsive tier.
+func TestSaturatedLinksKeepTheirColdReadGoodput(t *testing.T) {
+	const nodeCount, linkBytesPerSecond, readerCount, readDuration = 3, 1e6, 400, 20 * time.Second
+	runInVirtualTime(t, nodeCount, configureColdTier(t.TempDir()), func(c *testCluster) {
+		entry, _, err := c.client.Publish(c.ctx, newKey("cold", 0), newRandomBytes(fleetSegmentBytes), false)
+		require.NoError(c.t, err)
+		c.moveEntries([]model.Entry{entry})
+		entry, err = c.client.RefreshEntry(c.ctx, entry.Key)
+		require.NoError(c.t, err)
+		for _, n := range c.nodes {
+			n.port.host.setRate(linkBytesPerSecond)
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, readDuration)
+		defer cancel()
+		var readBytes atomic.Int64
+		var readers sync.WaitGroup
+		for range readerCount {
+			readers.Go(func() {
+				for ctx.Err() == nil {
+					object, _ := c.client.Read(ctx, entry)
+					readBytes.Add(int64(len(object.Data)))
+				}
+			})
+			time.Sleep(deliveryInterval)
+		}
+		readers.Wait()
+		assert.GreaterOrEqual(c.t, float64(readBytes.Load())/readDuration.Seconds(), 0.75*nodeCount*linkBytesPerSecond)
+		startTime := time.Now()
+		_, err = c.client.Read(c.ctx, entry)
+		assert.NoError(c.t, err)
+		assert.Less(c.t, time.Since(startTime), 3*time.Second, "abandoned reads must not delay the next")
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // coldTierOutageTimeout is below the minute after which a worker abandons a publish.
@@ -16,8 +17,15 @@ const coldTierOutageTimeout = 50 * time.Second
 // readPackedObject asks each node at most once. The nodes have retried already,
 // and waiting for an unavailable tier would occupy the gateway's permits for other reads.
 func (c *Client) readPackedObject(ctx context.Context, packed model.Entry) (Object, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		defer cancel()
+		// As in Read, the wait for grants has no timeout. The nodes limit their own wait for the tier.
+		for wait.Sleep(ctx, readTimeout) == nil && c.pool.HasQueuedReads() {
+			continue
+		}
+	}()
 	entry, data, err := c.pool.ReadPackedObject(ctx, packed, storepb.Priority_URGENT)
 	if err == nil {
 		return c.openObject(entry, data)

@@ -56,7 +56,8 @@ func (c *Connection) StartCall(request *storepb.Request, offset int, completed c
 func (c *Connection) selectFirstMessageLocked(started *Call, request *storepb.Request) *storepb.Request {
 	byteCount := len(request.Data)
 	if !request.IsWrite() {
-		started.isCancellable = request.IsLargeRead()
+		started.isCancellable = request.IsLargeRead() || request.Operation == storepb.Operation_READ_PACKED ||
+			request.Operation == storepb.Operation_RELAY
 		return request
 	}
 	allowanceBytes := c.allowanceBytes + int(c.extraAllowanceBytes.Load())

@@ -168,6 +168,13 @@ func (p *Pool) IsReachable(address string) bool {
 	return connection != nil && connection.GetReachableState() != nil
 }
 
+// HasQueuedReads reports whether reads of this pool wait for the grants of a reachable member.
+func (p *Pool) HasQueuedReads() bool {
+	return slices.ContainsFunc(p.GetMembers(), func(member Member) bool {
+		return member.hasQueuedReads.Load() && member.GetReachableState() != nil
+	})
+}
+
 // GetLinkDelay returns the least queueing delay toward any reachable node, which bounds that of this process's own link.
 // The baseline is shared, because a stream that opens while that link is full never sees an idle round trip.
 func (p *Pool) GetLinkDelay() time.Duration {
