@@ -40,7 +40,8 @@ func (m *Manifest) GetSidecarRevision() string {
 // DeriveSubtitleVersion returns the version that supplies the subtitle tracks of t once
 // its sidecars have changed to sidecarRevision. It is probed and encoded like any other.
 func (t TitleRef) DeriveSubtitleVersion(sidecarRevision, profile string) TitleRef {
-	return NewTitleRef(t.ID, strings.Join([]string{t.Revision, t.Version.String(), sidecarRevision}, revisionSeparator), profile, 0)
+	revision := strings.Join([]string{t.Revision, t.Version.String(), sidecarRevision}, revisionSeparator)
+	return NewTitleRef(t.ID, revision, profile, t.Generation.GetSeries().GetFirstGeneration())
 }
 
 // GetSourceRevision returns the revision of the title's file.

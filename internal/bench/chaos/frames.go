@@ -3,9 +3,7 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"regexp"
 	"slices"
@@ -56,13 +54,12 @@ func (t recordingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	if err != nil || match == nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}
-	body, err := io.ReadAll(response.Body)
-	if err := errors.Join(err, response.Body.Close()); err != nil {
+	body, err := bufferBody(response)
+	if err != nil {
 		return nil, err
 	}
 	titleNumber, _ := strconv.Atoi(match[1])
 	t.frames.addBody(videoTrack{video: describeVideo(titleNumber), name: match[2]}, match[3], body)
-	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
 }
 

@@ -86,7 +86,7 @@ func withOperator(action func(*injection) error) faultKind {
 		defer cancel()
 		i.ctx = ctx
 		err := action(i)
-		for _, step := range []func() error{i.waitUntilHealthy, i.verifyDurability, i.playColdSegments} {
+		for _, step := range []func() error{i.waitUntilHealthy, i.recordEndedVersions, i.verifyDurability, i.playColdSegments} {
 			if err == nil {
 				err = step()
 			}

@@ -45,6 +45,8 @@ type run struct {
 	backup *backup
 	// sourceDisk is zero unless the scenario has one.
 	sourceDisk sourceDisk
+	// issuedVersions is versionTransport.versions.
+	issuedVersions sync.Map
 }
 
 func executeRun(ctx context.Context, config Config, recorded *history.Writer) error {
@@ -77,6 +79,9 @@ func (r *run) setUpCluster(ctx context.Context, frames *frameChecker) (err error
 	}
 	if r.gateways, err = load.NewGateways(r.listGatewayURLs(), ""); err != nil {
 		return err
+	}
+	for _, gateway := range r.gateways.ListClients() {
+		gateway.HTTPClient.Transport = versionTransport{Transport: gateway.HTTPClient.Transport, versions: &r.issuedVersions}
 	}
 	r.prober.gateways = r.gateways.ListClients()
 	if _, err := r.runCommand(ctx, "store", "init"); err != nil {

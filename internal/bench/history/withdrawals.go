@@ -25,36 +25,30 @@ type Restore struct {
 	BackupTime float64 `json:"backup_s"`
 	// IsLoss means that most disks were lost. That ends all earlier versions, so it excuses no second version of a segment.
 	IsLoss bool `json:"loss,omitempty"`
+	// EndedVersions holds the versions that gateways had issued when the loss was accepted.
+	EndedVersions []string `json:"ended_versions,omitempty"`
 }
 
 // Withdrawals holds the purges and restores of a history, which are the only events that excuse a missing segment.
 type Withdrawals struct {
 	restores []*Event
 	purges   []*Event
-	// lastEncodes holds, by version, the start of the latest fetch that waited for an encode.
-	lastEncodes map[string]float64
 }
 
-// AddEvent records a purge, a restore, or an encode.
+// AddEvent ignores all other events.
 func (w *Withdrawals) AddEvent(event *Event) {
 	switch {
 	case event.Restore != nil:
 		w.restores = append(w.restores, event)
 	case event.Purge != nil:
 		w.purges = append(w.purges, event)
-	case event.Fetch != nil && event.Fetch.WasCold && event.Fetch.Digest != "":
-		if w.lastEncodes == nil {
-			w.lastEncodes = map[string]float64{}
-		}
-		w.lastEncodes[event.Fetch.Version] = max(w.lastEncodes[event.Fetch.Version], event.Start)
 	}
 }
 
 // HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the version.
-// Only an encode after the loss shows that a version is newer, because viewers can get their URLs long before they use them.
 func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
-		return event.Restore.IsLoss && event.Start <= at && w.lastEncodes[stream.Version] < event.End
+		return event.Start <= at && slices.Contains(event.Restore.EndedVersions, stream.Version)
 	})
 }
 

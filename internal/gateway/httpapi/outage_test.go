@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // restartGateway returns a gateway that knows only the store and the source of h.
@@ -57,6 +58,17 @@ func TestGatewayThatStartsInASourceOutageServesTheVersionThatWasSeenLast(t *test
 			expected := segment.NewTitleRef(filmID, revision, profile, 0).Version.String()
 			require.Equal(h, expected, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version, revision)
 		}
+		time.Sleep(10 * time.Second) // The calls of the hung source time out.
+	})
+}
+
+func TestSourceOutageServesTheVersionThatSurvivedTheEndOfItsSeries(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h = h.playRevision("second").restartGateway()
+		h.store.onEvent(model.Event{Kind: model.EventSeries, Series: 1})
+		h.catalog.setHung(true)
+		expected := segment.NewTitleRef(filmID, "second", profile, 0).Version.String()
+		require.Equal(h, expected, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
 		time.Sleep(10 * time.Second) // The calls of the hung source time out.
 	})
 }

@@ -63,6 +63,25 @@ func (r *Resolver) restoreStatus(ctx context.Context, id string, outdated source
 	return restored
 }
 
+// findSurvivingVersion returns current or, if that has no manifest, a version of its revision in an earlier series.
+// Without the source, only that one can play.
+func (r *Resolver) findSurvivingVersion(ctx context.Context, current segment.TitleRef) segment.TitleRef {
+	title := r.config.View.AcquireTitle(current.ID, current.TitleVersion)
+	defer title.Release()
+	if title.IsReady(segment.TrackManifest, 0) || !current.Generation.IsFirst() {
+		return current
+	}
+	for _, stored := range r.listStoredVersions(ctx, current.ID) {
+		if stored.title.Revision != current.Revision || stored.title.Generation.GetSeries() == current.Generation.GetSeries() {
+			continue
+		}
+		if open, err := r.findOpenGeneration(ctx, stored.title); err == nil && open == stored.title {
+			return open
+		}
+	}
+	return current
+}
+
 // listStoredVersions returns the versions of title id, last probed first, or none if it cannot read them all.
 func (r *Resolver) listStoredVersions(ctx context.Context, id string) (versions []storedVersion) {
 	entries, err := r.config.Store.ListEntries(ctx, id)

@@ -60,7 +60,7 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 		return title, nil
 	}
 	if hasArchived { // Tracks that were stored before their files were archived still play.
-		restored, err := r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(restoredRevision, r.config.Profile))
+		restored, err := r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(restoredRevision, r.config.Profile))
 		if err == nil {
 			_, err = r.GetManifest(ctx, title.ID, restored.TitleVersion, func() error { return model.ErrNotFound })
 		}
@@ -70,7 +70,7 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 			return title, nil
 		}
 	}
-	return r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(sidecars.revision, r.config.Profile))
+	return r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(sidecars.revision, r.config.Profile))
 }
 
 // findStoredSubtitleVersion is FindSubtitleVersion without a probe. It returns title if that has no manifest.
@@ -93,7 +93,7 @@ func (r *Resolver) findEarlierSubtitleVersion(
 	if err != nil || title.Revision == "" {
 		return subtitles, false
 	}
-	subtitles, err = r.skipEndedGenerations(ctx, title.DeriveSubtitleVersion(manifest.Origin.SidecarRevision, r.config.Profile))
+	subtitles, err = r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(manifest.Origin.SidecarRevision, r.config.Profile))
 	return subtitles, err == nil && subtitles.Version == version
 }
 

@@ -199,6 +199,7 @@ func (r *Resolver) resolveStatus(ctx context.Context, id string, status *observa
 	}
 	title, err := r.skipEndedGenerations(ctx, known.title)
 	if err == nil && status.err != nil {
+		title = r.findSurvivingVersion(ctx, title)
 		err = r.RequirePresence(ctx, id, title.TitleVersion)
 	}
 	return title, err
@@ -217,6 +218,7 @@ func (r *Resolver) skipEndedGenerations(ctx context.Context, candidate segment.T
 	}
 }
 
+// findOpenGeneration is skipEndedGenerations within the series of candidate.
 func (r *Resolver) findOpenGeneration(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error) {
 	for ; ; candidate = r.deriveNextGeneration(candidate) {
 		title := r.config.View.AcquireTitle(candidate.ID, candidate.TitleVersion)

@@ -164,6 +164,9 @@ func TestDemandForAProbeThatARestoreHasUndoneIsNoFault(t *testing.T) {
 			require.NotEmpty(t, h.failures)
 			require.Equal(t, isUndone, len(status.Faults) == 0)
 			require.Equal(t, isUndone, status.OverdueCount == 0)
+			key := granted.Title.Key(segment.TrackManifest, 0)
+			h.ApplyStoreEvent(h.now, model.Event{Kind: model.EventReady, Title: key.Title, Entry: model.Entry{Key: key}})
+			require.Equal(t, isUndone, len(h.requestClaims(1)) > 0, "a new probe ends the delay of the retry")
 		})
 	}
 }

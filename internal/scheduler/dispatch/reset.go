@@ -37,3 +37,15 @@ func (t *title) hasManifest() bool {
 // isProbeUndone reports whether the demand for the title's segments predates a restore. No worker can meet it, which is
 // no fault: a session's next statement replaces it with demand for a probe, or for another version.
 func (t *title) isProbeUndone() bool { return t.wasProbed && !t.hasManifest() }
+
+// restartWaits discards the failures and waits of the segments of a title that a new probe has made encodable again.
+func (d *Dispatcher) restartWaits(probed *title) {
+	for _, current := range probed.tracks {
+		current.resumesAt, current.failureCount = 0, 0
+		for index, pending := range current.pending {
+			pending.failure, pending.enteredAt = nil, d.now
+			current.deleteIfUnused(index, pending)
+		}
+	}
+	d.titles.scheduleRescan(probed, d.now)
+}

@@ -204,6 +204,9 @@ func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 	case model.EventReady:
 		key := event.Entry.Key
 		d.costs.recordSize(key.Track, event.Entry.Size)
+		if key.Track == segment.TrackManifest && changed.isProbeUndone() {
+			d.restartWaits(changed)
+		}
 		published := changed.ensureTrack(key.Track)
 		published.publishedCount++
 		d.leases.markReady(published, key.Index)
