@@ -29,7 +29,7 @@ Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_m
 
 | Limit | Why it stays |
 |---|---|
-| Silence that an earlier release stored for a chunk that is now lost; a small timestamp jump in a lost chunk; untimed frames in MPEG-PS; two code pages that fit | The readable bytes do not hold the answer |
+| Silence that an earlier release stored for a chunk that is now lost; untimed frames in MPEG-PS; two code pages that fit | The readable bytes do not hold the answer |
 | Samples of a review, of an MPEG stream or of frame rates miss something; displaced Matroska audio | A fix needs a read of the whole source. Not attempted |
 | A CEA-608 caption of over 32 s; an orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
 

@@ -12,15 +12,16 @@
 
 ## The segments after the chunk
 
-- **Fix:** each readable range after a gap is probed as a further passage, which its own timestamps position (probe_resume.go). MPEG streams
-  restart at a packet, and FLV gets the prefix's configuration tags. In fragmented MP4 and Matroska, a `free` box or Void element replaces the bytes
+- **Fix:** each readable range after a gap is probed as a further passage, which its own timestamps position (probe_resume.go).
+  FLV gets the prefix's configuration tags. In fragmented MP4 and Matroska, a `free` box or Void element replaces the bytes
   between the header and the range, because offsets there are absolute. Segments play from the second keyframe and the latest start of a stream on.
-- **Refused:** a range with other streams, with timestamps that fall, or after video that inherits decoder state. In an MPEG stream, also one whose
-  timestamps differ by over 5 s from the mean duration of the missing bytes. With a first limit of four times that duration, a tester (a model) got segments
-  that were 15 s late. A smaller jump inside the chunk cannot be told from a change of the bit rate, and still shifts them: `TestJumpInAMissingChunkShiftsNoSegment`.
+- **Refused:** a range with other streams, with timestamps that fall, or after video that inherits decoder state.
 - **Cost:** up to 16 more probes for such a title. Not measured.
 - **Test:** `TestSegmentsAfterMissingChunksMatchTheIntactSource`. With two gaps, the video has the bytes of the intact source's segments.
 
-**Open:** joined recordings do not resume, since a passage's start is the sum of the earlier durations. Neither do Ogg, MXF that lacks a partition, MPEG-TS whose
-keyframes lack parameter sets, and embedded subtitles. These were
-not attempted. MP3 and ADTS have no timestamps, so the time of a later frame does depend on the chunk. `missing_chunk_stops_later_segments` shows the first case.
+**Open:** MPEG streams do not resume (`missing_chunk_stops_later_segments`). ecc8c69 resumed them, and a tester (a model) got segments that were 15 s late or 1.7 s early
+after a timestamp jump in the chunk. A limit of 5 s around the mean duration of the missing bytes refused only the first, because a small jump looks like
+a change of the bit rate. So that part was removed.
+
+Joined recordings, Ogg, MXF that lacks a partition, and embedded subtitles do not resume either, which was not attempted. MP3 and ADTS have no timestamps, so the
+time of a later frame does depend on the chunk.

@@ -1,7 +1,6 @@
-"""R12: a recording that was joined after a missing chunk of FLV does not play. The control deletes no chunk."""
+"""R12: in a format without an index, the segments after a missing chunk do not play. The control deletes no chunk."""
 
 import os
-import pathlib
 
 from source_support import IS_CONTROL, Cluster, SetupError, create_video, run_playhead, run_reproduction
 
@@ -9,9 +8,8 @@ from source_support import IS_CONTROL, Cluster, SetupError, create_video, run_pl
 def reproduce() -> tuple[bool, str]:
     os.mkdir("archive")
     run_playhead("keygen", "archive.key")
-    create_video("part.flv", 40, ["-b:v", "3M"], "testsrc2=size=320x180:rate=25,noise=alls=25:allf=t")
-    pathlib.Path("film.flv").write_bytes(2 * pathlib.Path("part.flv").read_bytes())
-    run_playhead("seal", "--identity", "archive.key", "--chunk-size", "4MiB", "film.flv", "archive/film.playhead")
+    create_video("film.ts", 60, ["-b:v", "3M"], "testsrc2=size=320x180:rate=25,noise=alls=25:allf=t")
+    run_playhead("seal", "--identity", "archive.key", "--chunk-size", "4MiB", "film.ts", "archive/film.playhead")
     if not IS_CONTROL:
         os.remove("archive/film/" + sorted(os.listdir("archive/film"))[2])
     with Cluster("archive", "data", "--identity", "archive.key") as cluster:
@@ -19,7 +17,7 @@ def reproduce() -> tuple[bool, str]:
         if status != 200 or cluster.get_segment(title, 0)[0] != 200:
             raise SetupError(f"the title gives {status}, or segment 0 does not play")
         status = cluster.get_segment(title, 27)[0]
-    return status != 200, f"segment 27, which is in the second recording, gives {status}"
+    return status != 200, f"segment 27, which starts 20 s after the end of chunk 2, gives {status}"
 
 
 run_reproduction(reproduce)

@@ -39,17 +39,6 @@ func TestReviewFindsSilenceWhoseAudioIsInAMissingChunk(t *testing.T) {
 	expectSymptom(t, !errors.Is(err, segment.ErrSuperseded), "the silent segment stays: %v", err)
 }
 
-func TestJumpInAMissingChunkShiftsNoSegment(t *testing.T) {
-	t.Parallel()
-	const options = "-f lavfi -i color=gray:s=64x48:d=20,noise=alls=40:allf=t -c:v mpeg2video -q:v 2 -output_ts_offset %d"
-	data := slices.Concat(generateFile(t, "ts", options, 0), generateFile(t, "ts", options, 18))
-	title, size := newTestTitle(t, data), int64(len(data))
-	file := gappedFile{title.file, []source.Range{{Start: size * 45 / 100, End: size * 55 / 100}}}
-	probed, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, file)
-	require.NoError(t, err)
-	expectSymptom(t, probed.Manifest.Duration.Seconds() < 39, "the last frame is at %s, expected 40s", probed.Manifest.Duration)
-}
-
 // padTransportStream adds null packets after each packet with streamID, up to about sizeBytes if those are the majority.
 func padTransportStream(data []byte, streamID uint16, sizeBytes int) (padded []byte) {
 	nullPackets := bytes.Repeat(append([]byte("\x47\x1F\xFF\x10"), make([]byte, 184)...), sizeBytes/len(data))
@@ -117,15 +106,6 @@ func TestOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 	title := probeTitle(t, source.generateSource(t))
 	pixels := runFFmpeg(t, title.encodeWithInit(t, segment.Track360p, 2), "-i - -vf crop=2:2:0:0,format=gray -f rawvideo -")
 	expectSymptom(t, pixels[0] > 127, "segment 2 has the orientation of the first frame")
-}
-
-func TestSubtitlesWithoutCuePointsWaitForNoAudit(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, runFFmpeg(t, nil, "-f lavfi -i color=s=640x480:r=25:d=24 -i %s -c:v rawvideo -c:s copy -f matroska -",
-		writeTemporaryFile(t, "a.srt", []byte("1\n00:00:20,000 --> 00:00:21,000\nshort\n"))))
-	_, audit, err := title.buildAuditedSegment(t, segment.NewTrack(segment.KindSubtitles, 0), 11)
-	require.NoError(t, err)
-	expectSymptom(t, audit.waitCount > 0, "segment 11 waits for a read of the source before it")
 }
 
 func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {

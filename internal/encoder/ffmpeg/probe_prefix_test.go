@@ -99,8 +99,6 @@ func TestSegmentsAfterMissingChunksMatchTheIntactSource(t *testing.T) {
 	const seconds, x264Options = 80, "-c:v libx264 -preset superfast -sc_threshold 0 -b_strategy 0 -qp 4 "
 	const openGOPOptions = x264Options + "-x264opts open-gop=1 "
 	for name, format := range map[string]signal{
-		"MPEG-TS":        {extension: "ts", options: openGOPOptions + "-c:a ac3 -output_ts_offset 1000"},
-		"MPEG-PS":        {extension: "vob", options: "-c:v mpeg2video -bf 2 -q:v 1 -c:a ac3"},
 		"FLV":            {extension: "flv", options: x264Options + "-c:a mp3"},
 		"live Matroska":  {extension: "mkv", options: x264Options + "-c:a ac3 -live 1"},
 		"fragmented MP4": {extension: "mp4", options: x264Options + "-c:a ac3 -movflags frag_keyframe+delay_moov"},

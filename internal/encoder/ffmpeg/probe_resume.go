@@ -10,21 +10,16 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/joined"
-	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
 // If the packets of a container have timestamps, the readable bytes after a gap are a passage that those timestamps position.
+// MPEG streams are excluded, because the gap can contain a discontinuity.
 
-const (
-	// maxResumeProbeCount bounds the probes of all ranges after the prefix.
-	maxResumeProbeCount = 16
-	// In an MPEG stream, a gap can contain a discontinuity unless its timestamps advance by the
-	// mean duration of its bytes, to within maxGapDeviation. That is half of the smallest forward jump that is removed.
-	maxGapDeviation = 5 * time.Second
-)
+// maxResumeProbeCount bounds the probes of all ranges after the prefix.
+const maxResumeProbeCount = 16
 
 // paddedFile replaces a range of a file with padding.
 type paddedFile struct {
@@ -84,8 +79,6 @@ func (p *titleProbe) findResumption(content *io.SectionReader, offset int64) (co
 		return p.metadata.FindResumption(reader, offset)
 	case description.Format == media.FormatFLV:
 		return joined.FindFLVResumption(container.NewReader(p.source), reader, offset)
-	case description.IsMPEG():
-		return mpeg.FindResumption(reader, description, offset)
 	default:
 		return container.Resumption{}, container.ErrUnsupported
 	}
@@ -103,15 +96,13 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 	if err != nil {
 		return err
 	}
-	passages, programs, err := probed.findPassages(ctx)
+	passages, _, err := probed.findPassages(ctx)
 	if err != nil {
 		return err
-	} else if programs != nil {
-		probed.data.Program = &programs[0]
 	}
 	description, previous := probed.data.Description, &extended.data.Passages[len(p.data.Passages)-1]
-	origin := previous.Data.Description.Origin + probed.data.ComputeShiftFrom(previous.Data.Layout)
-	if passages != nil || !previous.isContinuedBy(description, origin, readable.Start) {
+	origin := previous.Data.Description.Origin
+	if passages != nil || !previous.isContinuedBy(description, origin) {
 		return container.ErrUnsupported
 	}
 	start, err := probed.findCompleteStart(ctx)
@@ -139,12 +130,11 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 	return nil
 }
 
-// isContinuedBy reports whether next, which starts at offset and has media time 0 at the timestamp origin, continues p.
-func (p passage) isContinuedBy(next *media.Description, origin time.Duration, offset int64) bool {
+// isContinuedBy reports whether next, which has media time 0 at the timestamp origin, continues p.
+func (p passage) isContinuedBy(next *media.Description, origin time.Duration) bool {
 	isSameStream := func(a, b *media.Stream) bool { return a.ID == b.ID && a.Codec == b.Codec && !b.HasUnreliableSeeks }
-	meanGapDuration := time.Duration(float64(p.End) * float64(offset-p.getEndOffset()) / float64(p.getEndOffset()))
 	return slices.EqualFunc(p.Data.Description.ListMediaStreams(), next.ListMediaStreams(), isSameStream) &&
-		next.Origin-origin >= p.End && (!next.IsMPEG() || (next.Start-origin-p.End-meanGapDuration).Abs() <= maxGapDeviation)
+		next.Origin-origin >= p.End
 }
 
 // findCompleteStart returns the timestamp from which a passage after a gap has the packets of all its streams.

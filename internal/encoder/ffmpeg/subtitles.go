@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -79,17 +78,12 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	if timeRange.Stream.Codec == subtitles.CodecCEA608 {
 		return r.decodeCaptions(ctx, job.Runner, timeRange)
 	}
-	return r.decodeTextPackets(ctx, job.Job, timeRange)
+	return r.decodeTextPackets(timeRange)
 }
 
-func (r *titleReader) decodeTextPackets(
-	ctx context.Context, job encoder.Job, timeRange media.TimeRange,
-) (cues []subtitles.Cue, err error) {
+func (r *titleReader) decodeTextPackets(timeRange media.TimeRange) (cues []subtitles.Cue, err error) {
 	reader, origin := container.NewReader(r.source), r.data.Description.Origin
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
-	if err == nil && excerpt.MayLackLongCues {
-		err = waitForLongCues(ctx, job)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -20,15 +19,14 @@ func (p *titleProbe) findLongCues() error {
 	if !p.data.awaitsLongCues() {
 		return nil
 	} else if p.readsEveryPacket || p.source.Size() <= matroska.MaxProbedCueBytes {
-		return ignoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), func(time.Duration) error { return nil }))
+		return ignoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), func() error { return nil }))
 	}
-	p.data.Description.Warnings = append(p.data.Description.Warnings, "a subtitle stream has no cue points, so its "+
-		"segments wait until the source before them was read once: remux the source")
+	p.data.Description.Warnings = append(p.data.Description.Warnings, "a subtitle stream has no cue points, so a seek "+
+		"into a long subtitle can miss it until the whole source was read in the background: remux the source")
 	return nil
 }
 
-// auditLongCues fails with encoder.ErrNeedsFullProbe if a seek would miss a subtitle. It follows the audit
-// of the video, so it adds the duration of the title to the media time that it reports.
+// auditLongCues fails with encoder.ErrNeedsFullProbe if a seek would miss a subtitle. It follows the audit of the video.
 func auditLongCues(ctx context.Context, job encoder.Job, data titleData, reportProgress func(time.Duration) error) error {
 	for _, current := range data.Passages {
 		if err := auditLongCues(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
@@ -45,21 +43,13 @@ func auditLongCues(ctx context.Context, job encoder.Job, data titleData, reportP
 		}
 		return nil
 	}
-	err := data.Matroska.FindLongCues(reader, func(timestamp time.Duration) error {
+	err := data.Matroska.FindLongCues(reader, func() error {
 		if err := checkCount(); err != nil {
 			return err
 		}
-		return reportProgress(job.Manifest.Duration + timestamp - data.Description.Origin)
+		return reportProgress(job.Manifest.Duration)
 	})
 	return cmp.Or(checkCount(), err)
-}
-
-// waitForLongCues returns nil once auditLongCues has found that the segments of job miss no subtitle.
-func waitForLongCues(ctx context.Context, job encoder.Job) error {
-	if job.Audit == nil {
-		return nil
-	}
-	return job.Audit.WaitForAudit(ctx, job.Manifest.Duration+segment.GetStart(job.Segments.Start+1))
 }
 
 func (r *review) checkLongCues(context.Context) error {

@@ -131,28 +131,17 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "long subtitle")
 
 	title = probeSource(24, "10")
-	subtitleTrack := segment.NewTrack(segment.KindSubtitles, 0)
-	for index, expectedWaitCount := range map[int]int{1: 0, 11: 1} {
-		_, audit, err := title.buildAuditedSegment(t, subtitleTrack, index)
-		require.NoError(t, err)
-		require.Equal(t, expectedWaitCount, audit.waitCount)
-	}
 	require.NoError(t, title.runAudit(t.Context(), ignoreProgress))
 	require.Equal(t, longCue, title.encodeCues(t, 4))
-	job, auditedUntil := title.newJob(segment.TrackManifest, 0, 1), time.Duration(0)
-	job.File = gappedFile{title.file, []source.Range{{Start: 32 << 20, End: 48 << 20}}}
-	require.ErrorContains(t, title.encoder.Audit(t.Context(), job, func(instant time.Duration) error {
-		auditedUntil = instant
-		return nil
-	}), "is missing")
-	require.Greater(t, auditedUntil, 2*title.Manifest.Duration, "the audit must release the seeks after a missing chunk")
 
 	title = probeSource(24, "05")
 	require.True(t, title.NeedsAudit)
 	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "has no cue points")
 	require.ErrorIs(t, title.runAudit(t.Context(), ignoreProgress), encoder.ErrNeedsFullProbe)
-	_, _, err := title.buildAuditedSegment(t, subtitleTrack, 4)
-	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+	job := title.newJob(segment.TrackManifest, 0, 1)
+	job.File = gappedFile{title.file, []source.Range{{Start: 32 << 20, End: 48 << 20}}}
+	err := title.encoder.Audit(t.Context(), job, ignoreProgress)
+	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe, "the scan must resume after a missing chunk")
 	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)
 	require.False(t, title.NeedsAudit)

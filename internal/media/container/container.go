@@ -105,8 +105,6 @@ type Excerpt struct {
 	Timescale Timescale
 	// HasOutlier means that the search has replaced the timestamp of a packet: see OutlierRepair.
 	HasOutlier bool
-	// MayLackLongCues means that a subtitle which starts before the searched bytes can last into the time range.
-	MayLackLongCues bool
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.
 	PayloadOffset int
 	// Decompress is set for subtitles that the container compresses.

@@ -3,11 +3,8 @@ package matroska
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
-	"time"
 
-	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -37,9 +34,9 @@ func (i *Index) CountLongCues() (count int) {
 }
 
 // FindLongCues reads the whole source, and sets SubtitleTrack.LongCues of each track that awaits them. After each few megabytes,
-// it calls reportProgress with the timestamp up to which they are complete. It stops at its error or at a malformed element.
+// it updates them and calls reportProgress. It stops at its error or at a malformed element.
 // It returns the error of an unreadable chunk only after it has read the others.
-func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(timestamp time.Duration) error) error {
+func (i *Index) FindLongCues(reader *container.Reader, reportProgress func() error) error {
 	const stepBytes, stepsPerReport = 1 << 20, 8
 	blocks := map[int64][]container.Sample{}
 	for _, track := range i.Tracks {
@@ -57,7 +54,7 @@ func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(times
 			}
 		}
 	}
-	latest, earliestSinceReport := int64(0), int64(math.MaxInt64)
+	var latest int64
 	var progressErr error
 	reader.PlanReads()
 	damageErr, err := scanReadableBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
@@ -65,11 +62,10 @@ func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(times
 			checkpoints = append(checkpoints, container.Sample{Offset: sample.Offset, PTS: latest})
 			if len(checkpoints)%stepsPerReport == 0 {
 				setLongCues(false)
-				progressErr, earliestSinceReport = reportProgress(i.Timescale.ConvertToDuration(earliestSinceReport)), math.MaxInt64
+				progressErr = reportProgress()
 			}
 		}
-		latest, earliestSinceReport = max(latest, sample.PTS), min(earliestSinceReport, sample.PTS)
-		if blocks[trackNumber] != nil {
+		if latest = max(latest, sample.PTS); blocks[trackNumber] != nil {
 			blocks[trackNumber] = append(blocks[trackNumber], sample)
 		}
 		return progressErr == nil
@@ -80,7 +76,6 @@ func (i *Index) FindLongCues(reader *container.Reader, reportProgress func(times
 	if err = cmp.Or(err, progressErr); err == nil {
 		checkpoints = append(checkpoints, container.Sample{Offset: reader.Size(), PTS: latest})
 		setLongCues(true)
-		err = reportProgress(i.Timescale.ConvertToDuration(latest) + media.MaxInterleaveError)
 	}
 	return cmp.Or(err, damageErr)
 }

@@ -113,7 +113,7 @@ func (i *Index) findSubtitleExcerpt(
 	slices.SortFunc(search.samples, func(a, b container.Sample) int { return cmp.Compare(a.Offset, b.Offset) })
 	return &container.Excerpt{
 		Samples: slices.Compact(search.samples), Timescale: i.Timescale, PayloadOffset: flagsBytes,
-		Decompress: track.Subtitles.decompressPayload, MayLackLongCues: track.Subtitles.AwaitsLongCues && search.isTruncated,
+		Decompress: track.Subtitles.decompressPayload,
 	}, err
 }
 
@@ -126,8 +126,6 @@ type subtitleSearch struct {
 	samples     []container.Sample
 	// knownTimes holds the times of samples.
 	knownTimes map[int64]bool
-	// isTruncated means that addUnindexedBlocks has not reached the first cluster.
-	isTruncated bool
 }
 
 // addBlocks adds the blocks from the cluster at offset on, until the track has passed s.end or isNeeded is false for a block.
@@ -193,7 +191,7 @@ func (s *subtitleSearch) addUnindexedBlocks(offset int64) error {
 			s.reader.PlanReads(container.Sample{Offset: cluster.Offset, Size: high - cluster.Offset})
 			err = s.addBlocks(cluster.Offset, func(sample container.Sample) bool { return sample.Offset < high })
 		}
-		high, s.isTruncated = cluster.Offset, cluster.Offset > s.index.FirstCluster
+		high = cluster.Offset
 	}
 	return err
 }

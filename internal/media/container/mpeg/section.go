@@ -1,7 +1,6 @@
 package mpeg
 
 import (
-	"cmp"
 	"io"
 	"time"
 
@@ -66,32 +65,4 @@ func (l Layout) FindTimeRangeSection(source *io.SectionReader, timeRange media.T
 		return Section{Source: source}
 	}
 	return l.FindSection(source, timeRange.Stream.StartOffset, min(timeRange.Start, timeRange.Stream.End), timeRange.End)
-}
-
-// FindResumption returns the packets of reader after offset, or container.ErrUnsupported.
-func FindResumption(reader *container.Reader, description *media.Description, offset int64) (_ container.Resumption, err error) {
-	if description.Format == media.FormatMPEGTS {
-		const alignmentBytes = 48 * transportPacketBytes // It is also a multiple of the 192 bytes of an M2TS packet.
-		offset += alignmentBytes - offset%alignmentBytes
-	} else {
-		const packStartCode = "\x00\x00\x01\xBA"
-		offset, err = reader.FindSignature(offset, reader.Size(), []byte(packStartCode), len(packStartCode),
-			func([]byte) bool { return true })
-	}
-	if err != nil || offset >= reader.Size() {
-		return container.Resumption{}, cmp.Or(err, container.ErrUnsupported)
-	}
-	return container.Resumption{Ranges: container.Passage{{Start: offset, End: reader.Size()}}}, nil
-}
-
-// ComputeShiftFrom returns how much more l adds to its first timestamps than previous adds to its last.
-func (l Layout) ComputeShiftFrom(previous Layout) time.Duration {
-	var shift, previousShift int64
-	if len(l.Spans) > 0 {
-		shift = l.Spans[0].Shift
-	}
-	if count := len(previous.Spans); count > 0 {
-		previousShift = previous.Spans[count-1].Shift
-	}
-	return timescale.ConvertToDuration(subtractTimestamps(shift, previousShift))
 }
