@@ -20,7 +20,7 @@ type execution struct {
 	streams resident.Streams
 	child   child
 	log     *logReader
-	hangs   hangDetector
+	hangs   *hangDetector
 	isAtEOF bool
 	// exitErr is valid once ended is closed.
 	exitErr error
@@ -38,7 +38,9 @@ func openPipes() (parentStreams, childStreams resident.Streams, _ error) {
 }
 
 // execute starts to feed a suspended command, but gives it a process only when it is resumed.
-func (r *Runner) execute(ctx context.Context, command Command, environment []string, consume func(io.Reader) error) error {
+func (r *Runner) execute(
+	ctx context.Context, command Command, environment []string, hangs *hangDetector, consume func(io.Reader) error,
+) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	streams, childStreams, err := openPipes()
@@ -49,7 +51,7 @@ func (r *Runner) execute(ctx context.Context, command Command, environment []str
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	e := &execution{ctx: ctx, streams: streams, ended: make(chan struct{})}
+	e := &execution{ctx: ctx, streams: streams, hangs: hangs, ended: make(chan struct{})}
 	group.Go(func() {
 		if err := e.writeInput(command.Feed); err != nil {
 			cancel(err)
@@ -93,7 +95,7 @@ func waitUntilResumed(ctx context.Context, suspension *encoder.Suspension) error
 // writeInput leaves the standard input open if feed fails.
 func (e *execution) writeInput(feed func(io.Writer) error) error {
 	if feed != nil {
-		if err := feed(feedWriter{e.streams[0], &e.hangs}); err != nil && !errors.Is(err, errStdinClosed) {
+		if err := feed(feedWriter{e.streams[0], e.hangs}); err != nil && !errors.Is(err, errStdinClosed) {
 			return err
 		}
 	}
@@ -133,7 +135,7 @@ func (e *execution) waitForEnd() {
 
 // supervise stops and continues the process as suspension changes, and ends the command when e.ctx is done.
 // It repeats its signal, because a process that something else has stopped would hold its claim until the encode's timeout.
-// It calls cancel if the process hangs, unless that can wait for command.Source.
+// It calls cancel if the process hangs.
 func (e *execution) supervise(command Command, cancel context.CancelCauseFunc) {
 	ticker := time.NewTicker(supervisionInterval)
 	defer ticker.Stop()
@@ -147,7 +149,7 @@ func (e *execution) supervise(command Command, cancel context.CancelCauseFunc) {
 		select {
 		case <-changed:
 		case <-ticker.C:
-			if command.Source == nil && e.hangs.checkProcess(e.child.getProcess().Pid, isSuspended) {
+			if e.hangs.checkProcess(e.child.getProcess().Pid, isSuspended) {
 				cancel(errHung)
 			}
 		case <-e.ctx.Done():

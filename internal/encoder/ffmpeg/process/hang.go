@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -25,6 +26,8 @@ type hangDetector struct {
 	// isInputOffered is set during a write to the standard input, and after its end.
 	isInputOffered, isOutputAwaited atomic.Bool
 	transferCount                   atomic.Int64
+	// sourceReadCount is the number of reads of Command.Source in progress.
+	sourceReadCount atomic.Int32
 
 	// Only checkProcess uses these.
 	previousProgress string
@@ -40,10 +43,27 @@ func (d *hangDetector) trackTransfer(isActive *atomic.Bool) (end func()) {
 	}
 }
 
+// trackSource returns a view of source, during whose reads the process is not hung.
+func (d *hangDetector) trackSource(source *io.SectionReader) *io.SectionReader {
+	return io.NewSectionReader(trackedSource{source, d}, 0, source.Size())
+}
+
+type trackedSource struct {
+	source io.ReaderAt
+	hangs  *hangDetector
+}
+
+func (s trackedSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	s.hangs.sourceReadCount.Add(1)
+	defer s.hangs.sourceReadCount.Add(-1)
+	defer s.hangs.transferCount.Add(1)
+	return s.source.ReadAt(buffer, offset)
+}
+
 // checkProcess must be called every supervisionInterval.
 func (d *hangDetector) checkProcess(pid int, isSuspended bool) (isHung bool) {
 	progress := ""
-	if !isSuspended && d.isInputOffered.Load() && d.isOutputAwaited.Load() {
+	if !isSuspended && d.isInputOffered.Load() && d.isOutputAwaited.Load() && d.sourceReadCount.Load() == 0 {
 		if times, isAsleep := readSleepingThreadTimes(pid); isAsleep {
 			progress = fmt.Sprint(d.transferCount.Load(), " ", times)
 		}

@@ -84,16 +84,17 @@ func (r *Runner) reportResidentError(err error) {
 // when consume returns, so its exit status counts only if consume read up to
 // io.EOF. The cause of ctx and an error of command.Feed take precedence.
 func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reader) error) error {
+	hangs := &hangDetector{}
 	if command.Source == nil {
-		return r.execute(ctx, command, nil, consume)
+		return r.execute(ctx, command, nil, hangs, consume)
 	}
 	proxy, err := sourceproxy.Listen()
 	if err != nil {
 		return err
 	}
 	defer proxy.Close()
-	return proxy.Serve(ctx, command.Source, func(ctx context.Context) error {
-		return r.execute(ctx, command, []string{proxy.FormatVariable()}, consume)
+	return proxy.Serve(ctx, hangs.trackSource(command.Source), func(ctx context.Context) error {
+		return r.execute(ctx, command, []string{proxy.FormatVariable()}, hangs, consume)
 	})
 }
 
