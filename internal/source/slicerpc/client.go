@@ -57,8 +57,8 @@ type Client struct {
 	mutex sync.Mutex
 	// responseDelay is the time by which first responses exceed the heartbeat interval, in nanoseconds.
 	responseDelay average.Moving
-	// loadTime is the duration of the successful calls of Load that exceed heartbeatInterval, in nanoseconds.
-	loadTime average.Moving
+	// peakLoadTimes holds a decaying maximum of the durations of successful calls of Load, by the hash of the owner's address.
+	peakLoadTimes [64]time.Duration
 }
 
 // NewClient returns a client without peers. metrics may be nil.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -14,8 +15,10 @@ const (
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
 	maxOwnerCount = 2
 	// The next owner is asked after hedgeSilenceRatio times Client.SilenceTimeout, and at least hedgeLoadRatio
-	// times Client.loadTime. So an archive that is slow for all workers gets few further requests.
-	hedgeSilenceRatio, hedgeLoadRatio, loadTimeSpan = 2, 3, 64
+	// times the median of Client.peakLoadTimes. So an archive that is slow for all workers gets few further requests.
+	hedgeSilenceRatio, hedgeLoadRatio = 2, 2
+	// Each load lowers the peak of its owner by 1/peakDecaySpan.
+	peakDecaySpan = 8
 	// ownerExclusionTime is the time for which a stalled owner is not asked, unless it answers its pending request.
 	ownerExclusionTime = 30 * time.Second
 	// loadTimeout exceeds all attempts of an owner to read a slice.
@@ -76,14 +79,19 @@ func (c *Client) requestLoad(ctx context.Context, address string, request []byte
 	defer cancel()
 	startTime := time.Now()
 	response, err := c.callLoad(ctx, nextHop, message)
-	if elapsed := time.Since(startTime); err != nil {
+	if err != nil {
 		c.failureCount.Inc()
-	} else if elapsed > heartbeatInterval {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.loadTime.AddSample(float64(elapsed), loadTimeSpan)
+	} else {
+		c.recordLoadTime(address, time.Since(startTime))
 	}
 	return loadResult{address, response, err}
+}
+
+func (c *Client) recordLoadTime(address string, elapsed time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	peak := &c.peakLoadTimes[segment.HashTitle(address)%uint64(len(c.peakLoadTimes))]
+	*peak = max(elapsed, *peak-*peak/peakDecaySpan)
 }
 
 func (c *Client) computeHedgeDelay(ctx context.Context) time.Duration {
@@ -93,5 +101,9 @@ func (c *Client) computeHedgeDelay(ctx context.Context) time.Duration {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(minDelay, time.Duration(hedgeLoadRatio*c.loadTime.Mean))
+	peaks := slices.DeleteFunc(slices.Clone(c.peakLoadTimes[:]), func(peak time.Duration) bool { return peak == 0 })
+	if slices.Sort(peaks); len(peaks) == 0 {
+		return minDelay
+	}
+	return max(minDelay, hedgeLoadRatio*peaks[(len(peaks)-1)/2])
 }

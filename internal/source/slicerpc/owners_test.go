@@ -70,7 +70,11 @@ func TestStalledOwnerIsHedgedAndExcludedUntilItAnswers(t *testing.T) {
 
 func TestHedgeDelayFollowsTheSpeedOfTheArchive(t *testing.T) {
 	client := NewClient(nil, nil)
+	client.recordLoadTime("healthy", 30*time.Millisecond)
+	for range 100 {
+		client.recordLoadTime("recovered", 20*time.Second)
+	}
 	require.Less(t, client.computeHedgeDelay(t.Context()), time.Second)
-	client.loadTime.AddSample(float64(2*time.Second), loadTimeSpan)
-	require.Greater(t, client.computeHedgeDelay(t.Context()), 4*time.Second)
+	client.recordLoadTime("healthy", 2*time.Second)
+	require.Equal(t, 4*time.Second, client.computeHedgeDelay(t.Context()))
 }
