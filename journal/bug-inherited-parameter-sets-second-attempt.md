@@ -7,7 +7,7 @@ packet only, so a seek is proven right only by a read of every packet before it.
 - A probe that cannot read all keyframes also reads the 64 at which the index suggests a splice: those after a GOP of unusual duration, then those at a
   lasting change of size. An in-band set there holds the title's seeks for the audit. This is a heuristic. It was tried on generated
   titles with a fixed GOP only, and has less to go by where scene cuts set the keyframes.
-- A held seek in an indexed title starts a second audit, of every packet, with its own record, leases and permit. The seek waits for it up to 256 MiB.
+- A held seek in an indexed title starts a second audit, of every packet, with its own record, leases and permit. The seek waits for it up to 128 MiB.
 - An audit reads up to 256 heads at a time instead of 64. Held seeks took 3.9 s (1 GB) and 6.2-6.4 s (40 GB) with 64.
 - A probe that reads every packet skipped up to 8 MiB after a missing chunk, and so missed a readable change. It now reads the heads of those keyframes.
 
@@ -22,8 +22,7 @@ loaded machine. Ranges of three runs, in seconds: the first request of the title
 | Default, 7 GB, 3 h | 0.22-0.26, 0.23-0.24 | 0.39-0.40, 0.21-0.25 |
 | Default, 40 GB, 3 h | 0.20-0.29, 0.55-0.61 | 0.35-0.37, 0.48-0.51 |
 | The same, not sealed | 0.25-0.27, 0.49-0.54 | 0.27-0.29, 0.52-0.55 |
-| Sets only in the first packet (held), 249 MB | 0.17, 0.26-0.28 | 0.42-0.44, 0.93-1.19 |
-| The same, 1 GB | 0.16-0.18, 0.16-0.18 | 0.33-0.35, 1.48-1.62 |
+| Sets only in the first packet (held), 1 GB | 0.16-0.18, 0.16-0.18 | 0.33-0.35, 1.48-1.62 |
 | The same, 40 GB | 0.18-0.20, 0.53-0.55 | 0.29-0.31, 2.38-2.67 |
 
 The audit of every packet of the 1 GB title took about 20 s and 2.3 s of CPU time, and read 1.9 GB, because a GCM chunk is authenticated first.
@@ -34,7 +33,10 @@ A held seek still misses P4 on a slow source, and in a container without an inde
   It reported the four that break the syntax. It reported nothing for another CAVLC quantizer (15.5 dB), scaling matrix (10.1 dB) or chroma
   offset (18.9 dB, and 20.5 dB in HEVC), nor for two nearly invisible ones.
 - The audit of every packet for every title. At the measured rate, each first play of 40 GB would read 76 GB, and seeks would still be wrong for 13 minutes.
-- Holding seeks for that audit above 256 MiB. At the rate of the 249 MB title, one would wait over 2 minutes at 40 GB.
+- Holding seeks for that audit up to 256 MiB, or at any size. A seek in 249 MB took 0.9-1.2 s, which would be over 2 minutes at 40 GB. With
+  80 MB/s for each worker, a tester (a model) measured 4.0 s for 240 MiB against 0.4 s, in a title that had no change.
+- Failing seeks with that audit at a damaged chunk. The same tester showed that one flipped bit then stopped every segment.
+  Its progress now passes such a chunk, and only its record is withheld.
 - A short hold of every seek. Not built: the held rows are its cost for each title and each worker until the audit is recorded, which leaves
   a single-core worker no time for the encode, and the frames after its timeout are as wrong as before.
 - A record from `seal` or `manifest`. Not built: plain titles and those of `onboard` pass through neither.

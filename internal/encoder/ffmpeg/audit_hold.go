@@ -15,16 +15,15 @@ import (
 )
 
 // maxHeldScanBytes is the size of the largest source whose seeks wait for the audit of every packet.
-const maxHeldScanBytes = 256 << 20
+const maxHeldScanBytes = 128 << 20
 
 // seekHold makes a seek wait for the audit of the packets before it, if the video has parameter sets in its packets, but
 // the keyframe at the seek has none. Other seeks do not wait: see journal/bug-inherited-parameter-sets.md.
 type seekHold struct {
 	// waitForAudit takes a media time. It is nil for a job that stores nothing.
 	waitForAudit func(instant time.Duration) error
-	// startPacketAudit is set for a source over maxHeldScanBytes, and waitForPacketAudit for another.
-	startPacketAudit   func()
-	waitForPacketAudit func(instant time.Duration) error
+	// requestPacketAudit is waitForAudit for the audit of every packet. It only starts that of a source over maxHeldScanBytes.
+	requestPacketAudit func(instant time.Duration) error
 	// hasReadDependentKeyframe is set by the view that watchKeyframes returns.
 	hasReadDependentKeyframe atomic.Bool
 	// seekTime is the media time at which the latest input of the video starts.
@@ -39,10 +38,13 @@ func newSeekHold(ctx context.Context, job encoder.Job) *seekHold {
 		wholeFile = file.File
 	}
 	hold.waitForAudit = func(instant time.Duration) error { return job.Audit.WaitForAudit(ctx, instant) }
-	if job.PacketAudit != nil && wholeFile.Size() > maxHeldScanBytes {
-		hold.startPacketAudit = job.PacketAudit.StartAudit
-	} else if job.PacketAudit != nil {
-		hold.waitForPacketAudit = func(instant time.Duration) error { return job.PacketAudit.WaitForAudit(ctx, instant) }
+	if job.PacketAudit != nil {
+		hold.requestPacketAudit = func(instant time.Duration) error {
+			if job.PacketAudit.StartAudit(); wholeFile.Size() > maxHeldScanBytes {
+				return nil
+			}
+			return job.PacketAudit.WaitForAudit(ctx, instant)
+		}
 	}
 	return hold
 }
@@ -112,11 +114,11 @@ func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offse
 // holdDependentKeyframe is holdIndexedSeek for a keyframe that lacks its parameter sets.
 func (r *titleReader) holdDependentKeyframe(instant time.Duration) error {
 	video := r.data.Description.Video
-	if needsPacketAudit(video) && instant > video.Start-r.data.Description.Origin+media.TimestampPrecision {
-		if r.hold.waitForPacketAudit != nil {
-			return r.hold.waitForPacketAudit(instant)
-		} else if r.hold.startPacketAudit != nil {
-			r.hold.startPacketAudit()
+	isFirstKeyframe := instant <= video.Start-r.data.Description.Origin+media.TimestampPrecision
+	if needsPacketAudit(video) && !isFirstKeyframe && r.hold.requestPacketAudit != nil {
+		// The audit of the keyframes decides whether a chunk that cannot be read fails the seek.
+		if err := r.hold.requestPacketAudit(instant); err != nil && problem.GetCode(err) != problem.SourceArchived {
+			return err
 		}
 	}
 	if !video.AwaitsAudit {

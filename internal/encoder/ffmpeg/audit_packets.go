@@ -1,8 +1,8 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"time"
 
@@ -14,30 +14,30 @@ import (
 )
 
 // AuditPackets implements encoder.Auditor. It covers indexed video, of which Audit reads only the keyframes.
+// Its progress passes a missing or damaged chunk, so that the segments of other chunks play. It fails only at its end.
 func (e *Encoder) AuditPackets(ctx context.Context, job encoder.Job, reportProgress func(time.Duration) error) error {
 	data, err := decodeTitleData(job.Manifest)
 	if err != nil {
 		return err
-	} else if ctx = source.MarkSingleUse(ctx); data.Passages == nil {
-		return e.auditPassagePackets(ctx, job, data, reportProgress)
+	}
+	recorder := &unreadRecorder{File: job.File}
+	if ctx, job.File = source.MarkSingleUse(ctx), recorder; data.Passages == nil {
+		err = e.auditPassagePackets(ctx, job, data, reportProgress)
 	}
 	for _, current := range data.Passages {
 		if err := e.auditPassagePackets(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
 			return err
 		}
 	}
-	return nil
+	return cmp.Or(err, recorder.getFirstError())
 }
 
-// auditPassagePackets continues past a missing or damaged chunk, but reports no progress after it.
 func (e *Encoder) auditPassagePackets(
 	ctx context.Context, job encoder.Job, data titleData, reportProgress func(time.Duration) error,
 ) error {
 	if !needsPacketAudit(data.Description.Video) {
 		return nil
 	}
-	recorder := &unreadRecorder{File: job.File}
-	job.File = recorder
 	reader := newTitleReader(ctx, job, data, e.logger)
 	search := reader.newParameterSearch(container.NewReader(reader.source))
 	if search == nil {
@@ -54,15 +54,11 @@ func (e *Encoder) auditPassagePackets(
 		} else if packets = appendRange(packets, next); isCheckDue(end, checkedCount) || end == len(bounds)-1 {
 			if err := search.checkSeeks(packets); err != nil {
 				return err
-			} else if checkedCount = end; recorder.getFirstError() == nil {
-				// The GOP at bounds[end] is not complete, and its later slices can use other parameter sets.
-				auditedUntil = bounds[end] - data.Description.Origin - time.Millisecond
 			}
+			// The GOP at bounds[end] is not complete, and its later slices can use other parameter sets.
+			checkedCount, auditedUntil = end, bounds[end]-data.Description.Origin-time.Millisecond
 		}
 		err = reportProgress(auditedUntil)
-	}
-	if unreadErr := recorder.getFirstError(); err == nil && unreadErr != nil {
-		return fmt.Errorf("the packets after %s cannot be audited: %w", auditedUntil.Round(time.Second), unreadErr)
 	}
 	return err
 }

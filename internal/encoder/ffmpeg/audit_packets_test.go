@@ -59,7 +59,7 @@ func TestPacketAuditFindsSetsBetweenKeyframes(t *testing.T) {
 				job.File = oversizedFile{job.File}
 				_, err = title.buildFile(t, job)
 				require.NoError(t, err)
-				require.Equal(t, 1, packetAudit.startCount)
+				require.Equal(t, 2, packetAudit.startCount)
 			}
 			title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
 			require.NoError(t, err)
@@ -86,12 +86,19 @@ func TestOnlyAKeyframeWithoutSetsAfterInBandSetsNeedsAPacketAudit(t *testing.T) 
 		require.NoError(t, err)
 		require.True(t, splice.MatchesGOP(t, 10, file))
 		require.Equal(t, expectedWaitCount, packetAudit.waitCount)
-		require.Zero(t, packetAudit.startCount)
+		require.Equal(t, expectedWaitCount, packetAudit.startCount)
 
-		title.file.faultMargin = 100 << 10
-		title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")))
-		_, err = title.buildFile(t, job)
-		require.Equal(t, expectedWaitCount > 0, err != nil, "an audit with an unread chunk does not pass: %v", err)
+		// A flipped bit fails the authentication of its chunk, but leaves the hints intact.
+		title.file.isEncrypted = true
+		title.file.sparseReader = io.NewSectionReader(bytes.NewReader(title.file.data), 0, title.file.Size())
+		title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is damaged")))
+		for _, index := range []uint32{2, 10} {
+			job, _ = title.newPacketAuditedJob(segment.Track360p, index)
+			_, err = title.buildFile(t, job)
+			require.NoError(t, err)
+		}
+		err = title.runPacketAudit(t.Context(), func(time.Duration) error { return nil })
+		require.Equal(t, repeatCount > 0, err != nil, "an audit with an unread chunk does not pass: %v", err)
 	}
 }
 
