@@ -5,6 +5,6 @@
 - **Cause:** the index does not hold key IDs, so only `verify`, which reads every segment, could tell a lost key from a rotated one.
 - **Fix:** a complete `purge --segment-key` is recorded in the log of lost keys. A key that is declared lost without such a record is a fault
   of every gateway that starts afterwards, which names the command. A key that becomes the first one again loses its record.
-- **Cost:** those gateways read the log once a second until the purge. A key that an earlier release declared lost is no fault, because its
-  purge left no record; `verify` still finds its segments.
+- **Cost:** those gateways read the log once a second until the purge. Earlier releases recorded no purge, so a cluster with a `lost` line is
+  `degraded` after the upgrade, until the command is repeated. The first fix exempted such keys, which hid a real loss, as a tester (a model) showed.
 - **Test:** `TestLostSegmentKeyIsReportedAndPurged` in e2e, and `TestLostKeyIsReportedUnlessItsSegmentsWerePurged`.

@@ -29,3 +29,6 @@ All runs had three cores of a busy machine, so the tester's case was scaled: a g
 | The queue, whose wait suspends sessions like that for the CPU | 5.4%; 43 | Not run |
 | Its wait counts a quarter | 2.3%; 0 | 5.3%; 626 |
 | With the order of connections (chosen) | Not run | 5.4%; 29 |
+
+A later run of the last case, on four cores, had 9.8% and 188. Its worst 5 s of the surge delivered 436 segments a second, against a best of 805, and
+delivery afterwards was 0.93 of normal.

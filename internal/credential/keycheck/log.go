@@ -44,10 +44,8 @@ type record struct {
 	TitleID string `json:"title_id,omitempty"`
 	// IsLost is used only in the log of lost keys, where the last record of a key counts.
 	IsLost bool `json:"lost,omitempty"`
-	// IsPurged means that all segments under the key were purged, and NeedsPurge that it was declared lost without that.
-	// Earlier releases set neither.
-	IsPurged   bool `json:"purged,omitempty"`
-	NeedsPurge bool `json:"needs_purge,omitempty"`
+	// IsPurged means that all segments under the key were purged.
+	IsPurged bool `json:"purged,omitempty"`
 }
 
 // recordLog is an append-only list in consecutive write-once objects.

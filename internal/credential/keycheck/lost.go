@@ -45,8 +45,7 @@ func recordLostKeys(ctx context.Context, store Store, keys *keyring.Keyring) err
 		last := lastRecords[id]
 		isPurged := last.IsPurged && id != keys.GetActiveID()
 		if err == nil && (isLost != last.IsLost || isPurged != last.IsPurged) {
-			own := record{KeyID: id, IsLost: isLost, IsPurged: isPurged, NeedsPurge: isLost && !isPurged}
-			err = log.synchronize(ctx, own, acceptRecord)
+			err = log.synchronize(ctx, record{KeyID: id, IsLost: isLost, IsPurged: isPurged}, acceptRecord)
 		}
 	}
 	return err
@@ -62,7 +61,7 @@ func RecordPurge(ctx context.Context, store Store, keyID string) error {
 	return log.synchronize(ctx, record{KeyID: keyID, IsLost: lastRecords[keyID].IsLost, IsPurged: true}, acceptRecord)
 }
 
-// WatchLostKeys passes to report the sorted IDs of the keys that were declared lost without a purge of their
+// WatchLostKeys passes to report the sorted IDs of the keys that were declared lost without a recorded purge of their
 // segments, until ctx is done. While there is none, it reads the store again only after a restore.
 func WatchLostKeys(ctx context.Context, store Store, report func(keyIDs []string)) {
 	var keyIDs []string
@@ -76,7 +75,8 @@ func WatchLostKeys(ctx context.Context, store Store, report func(keyIDs []string
 		if err != nil {
 			return // The log has a malformed record, or ctx is done.
 		}
-		keyIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(lastRecords)), func(id string) bool { return !lastRecords[id].NeedsPurge })
+		needsNoPurge := func(id string) bool { return !lastRecords[id].IsLost || lastRecords[id].IsPurged }
+		keyIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(lastRecords)), needsNoPurge)
 		report(keyIDs)
 	}
 }

@@ -94,7 +94,7 @@ func (m *Monitor) DescribeFault() string {
 	case stall != "":
 		return stall
 	case len(m.lostKeyIDs) > 0:
-		return fmt.Sprintf("segment key %[1]s is lost: its titles play again after `playhead purge --segment-key %[1]s`",
+		return fmt.Sprintf("segment key %[1]s is lost, and its purge is not recorded: run `playhead purge --segment-key %[1]s`",
 			m.lostKeyIDs[0])
 	default:
 		return ""
