@@ -34,9 +34,10 @@ A held seek still misses P4 on a slow source, and in a container without an inde
   offset (18.9 dB, and 20.5 dB in HEVC), nor for two nearly invisible ones.
 - The audit of every packet for every title. At the measured rate, each first play of 40 GB would read 76 GB, and seeks would still be wrong for 13 minutes.
 - Holding seeks for that audit up to 256 MiB, or at any size. A seek in 249 MB took 0.9-1.2 s, which would be over 2 minutes at 40 GB. With
-  80 MB/s for each worker, a tester (a model) measured 4.0 s for 240 MiB against 0.4 s, in a title that had no change.
+  80 MB/s for each worker, a tester (a model) measured 4.0 s for 240 MiB against 0.4 s, in a title that had no change. 125 MiB takes 2.0 s.
 - Failing seeks with that audit at a damaged chunk. The same tester showed that one flipped bit then stopped every segment.
-  Its progress now passes such a chunk, and only its record is withheld.
+  Its progress now passes such a chunk, and only its record is withheld. A missing chunk still fails later held seeks, unlike on
+  97a6821: the alternative is to risk wrong frames in the titles that give reason for doubt.
 - A short hold of every seek. Not built: the held rows are its cost for each title and each worker until the audit is recorded, which leaves
   a single-core worker no time for the encode, and the frames after its timeout are as wrong as before.
 - A record from `seal` or `manifest`. Not built: plain titles and those of `onboard` pass through neither.
@@ -44,4 +45,5 @@ A held seek still misses P4 on a slow source, and in a container without an inde
 **Tests.** `TestPacketAuditFindsSetsBetweenKeyframes`, `TestOnlyAKeyframeWithoutSetsAfterInBandSetsNeedsAPacketAudit`,
 `TestProbeReadsTheKeyframeAtAChangeOfBitrate`, `TestKeyframeAfterAShortGOPIsTheFirstSpliceCandidate`, `TestProbeFindsAChangeAfterAMissingChunk`,
 `TestRecordOfAnAuditDoesNotReplaceThePacketAudit`, `TestRemuxOfASupersededVersionIsGone`. Expected to fail: `inherited_pps_before_audit`,
-`inherited_pps_between_keyframes`, `held_seek_waits_for_audit`, `TestSeekPastAChangeInAMissingChunk`.
+`inherited_pps_between_keyframes`, `held_seek_waits_for_audit`, `TestSeekPastAChangeInAMissingChunk`,
+`TestUnchangedInBandSetsPlayPastAMissingChunk`.

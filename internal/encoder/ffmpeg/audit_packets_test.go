@@ -139,3 +139,16 @@ func TestSeekPastAChangeInAMissingChunk(t *testing.T) {
 	}
 	knownbug.Expect(t, symptom)
 }
+
+func TestUnchangedInBandSetsPlayPastAMissingChunk(t *testing.T) {
+	t.Parallel()
+	splice := mediatest.Splice{
+		Codec: "h264", OtherParameters: "crf=20", GOPCount: 120, Start: 120, End: 120, RepeatCount: 1, FillerBytes: 7 << 20,
+	}
+	title := newTestTitle(t, splice.Generate(t, "film.mp4"))
+	title.file.faultMargin = 100 << 10
+	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")))
+	require.True(t, probeWithCopies(t, title).hasSourceFrames(t, &splice, 2))
+	_, _, err := title.buildAuditedSegment(t, segment.Track360p, 100)
+	knownbug.Expect(t, err)
+}
