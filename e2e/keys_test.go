@@ -162,6 +162,12 @@ func TestRekeyAddsARecipientToAManifestOfTheCurrentKey(t *testing.T) {
 	for _, expected := range []string{"1 rekeyed", "0 rekeyed"} {
 		require.Contains(t, runProgram(t, playheadPath, "rekey", directory, "-i", key, "-r", escrow, "-r", escrow), expected)
 	}
+	arguments := []string{"rekey", directory, "-i", key}
+	for _, name := range []string{"second", "third"} {
+		arguments = append(arguments, "-r", strings.TrimSpace(runProgram(t, playheadPath, "keygen", filepath.Join(keys, name))))
+	}
+	require.Contains(t, runFailingProgram(t, arguments...), "could drop")
+	runProgram(t, playheadPath, append(arguments, "-i", escrowKey, "-r", escrow)...)
 	runProgram(t, playheadPath, "seal", "-i", escrowKey, title, filepath.Join(keys, "copy.age"))
 }
 
@@ -176,6 +182,7 @@ func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, keyfile.Append(t.Context(), key, string(addedLines)))
 	require.Contains(t, runFailingProgram(t, "rekey", directory, "-i", key), "keygen --promote")
+	runProgram(t, "bash", "-c", `! "$0" rekey "$1" -i <(cat "$2")`, playheadPath, directory, key)
 	runProgram(t, playheadPath, "keygen", "--promote", key)
 	for _, expected := range []string{"1 rekeyed", "0 rekeyed"} {
 		require.Contains(t, runProgram(t, playheadPath, "rekey", directory, "-i", key), expected)

@@ -628,3 +628,17 @@ func TestSealReadsAKeyFromAPipe(t *testing.T) {
 	}
 	require.Len(t, f.listFiles("archive/talk/*"), 1)
 }
+
+func TestNewChunkDirectoryStaysWritableForTheGroup(t *testing.T) {
+	t.Parallel()
+	f := newCommandFixture(t)
+	f.createDirectory("archive")
+	require.NoError(t, os.Chmod(f.getPath("archive"), os.ModeSetgid|0o775))
+	f.runCommand("seal -i key first archive/draft.playhead")
+	f.renameFile("archive/draft.playhead", "archive/talk.playhead")
+	require.NoError(t, os.Chmod(f.getPath("archive/talk.playhead"), 0o664))
+	f.runCommand("seal -i key --force second archive/talk.playhead")
+	directory, err := os.Stat(f.getPath("archive/talk"))
+	require.NoError(t, err)
+	require.Equal(t, os.ModeDir|os.ModeSetgid|0o775, directory.Mode())
+}

@@ -5,5 +5,7 @@
 - **Cause:** a manifest that the current key opened counted as finished.
 - **Fix:** it is also rewritten if it lacks a recipient that `--identity` has, or has fewer of the others. Its version stays.
 - **Failed attempt:** comparing the totals. 97a6821 wrote a key twice if `--recipient` repeated it.
+- **Fault of the fix,** found by an independent tester (a model): two new recipients replaced an existing one. Such a manifest now fails unless
+  `--identity` has all its recipients.
 - **Cost:** more key agreements for each manifest; not measured. age headers do not name their recipients, so a manifest with as many other ones is still skipped. Single age files are never rewritten.
 - **Test:** `TestRekeyAddsARecipientToAManifestOfTheCurrentKey` in e2e.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -39,11 +40,18 @@ is 0 only if every file was inspected, and none needs an old key.`,
 		Example: "  playhead rekey s3://archive --manifests s3://manifests --identity archive.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			rekeyer, err := newRekeyer(options, arguments[0])
+			if len(options.identityFiles) == 0 {
+				return errors.New("--identity: expected a key file")
+			}
+			keyFile, err := keyfile.Read(options.identityFiles[0])
+			if err != nil {
+				return fmt.Errorf("--identity: %w", err)
+			}
+			rekeyer, err := newRekeyer(options, keyFile, arguments[0])
 			if err != nil {
 				return err
 			}
-			return runRekeyer(command, rekeyer, options.identityFiles[0])
+			return runRekeyer(command, rekeyer, keyFile)
 		},
 	}
 	flags := command.Flags()
@@ -55,19 +63,19 @@ is 0 only if every file was inspected, and none needs an old key.`,
 	return command
 }
 
-func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
+// newRekeyer takes the first file of --identity as keyFile.
+func newRekeyer(options rekeyOptions, keyFile keyfile.File, location string) (sealed.Rekeyer, error) {
 	rekeyer := sealed.Rekeyer{
 		ExcludedPatterns:       appendNestedLocation(options.excludedPatterns, location, options.manifestLocation),
 		SuspectsOtherManifests: options.manifestLocation == "", IsListedName: archive.IsListedName, Parallelism: parallelRekeys,
 	}
-	identities, err := options.loadIdentities()
-	if err != nil || len(identities) == 0 {
-		return rekeyer, fmt.Errorf("--identity: %w", cmp.Or(err, errors.New("expected a key file")))
-	}
-	if err := keyfile.CheckPromoted(options.identityFiles[0]); err != nil {
+	identities, parseErr := keyfile.ParseFile(keyFile, sealed.ParseIdentity)
+	others, err := sealed.LoadIdentities(options.identityFiles[1:])
+	if err := cmp.Or(parseErr, err, keyFile.CheckPromoted()); err != nil {
 		return rekeyer, fmt.Errorf("--identity: %w", err)
 	}
-	rekeyer.Current, rekeyer.OtherIdentities = identities[0], identities[1:]
+	options.identities = slices.Concat(identities, others)
+	rekeyer.Current, rekeyer.OtherIdentities = options.identities[0], options.identities[1:]
 	options.recipients = append([]string{fmt.Sprint(rekeyer.Current.Recipient)}, options.recipients...)
 	if rekeyer.Recipients, err = options.loadRecipients(); err != nil {
 		return rekeyer, err
@@ -83,7 +91,7 @@ func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
 	return rekeyer, nil
 }
 
-func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyPath string) error {
+func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyFile keyfile.File) error {
 	progress := newTally[bool](command, "rekeying", "files")
 	var hasMovedManifest atomic.Bool
 	rekeyer.OnFile, rekeyer.OnOtherIdentity = progress.record, func() { hasMovedManifest.Store(true) }
@@ -99,7 +107,7 @@ func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyPath string) 
 	case len(progress.counts) == 0:
 		return errors.New("LOCATION holds no manifest: if the cluster has --manifests, pass that location")
 	}
-	if err := keyfile.CheckOrderRecorded(keyPath); err != nil && !hasMovedManifest.Load() {
+	if err := keyFile.CheckOrderRecorded(); err != nil && !hasMovedManifest.Load() {
 		return fmt.Errorf("all titles need the first key of --identity, but %w", err)
 	}
 	return nil

@@ -14,6 +14,7 @@ const (
 )
 
 // CopyAccessToDirectory gives directory the owner and group of file, and lets all who can read file search it.
+// A group that can write file can write directory too.
 // An account that may not do so gets the error from CopyAccess for the first file in directory.
 func CopyAccessToDirectory(directory, file *os.File) error {
 	info, err := file.Stat()
@@ -21,7 +22,11 @@ func CopyAccessToDirectory(directory, file *os.File) error {
 		return err
 	}
 	status, readBits := info.Sys().(*syscall.Stat_t), info.Mode().Perm()&0o044
-	mode := 0o700 | readBits | readBits>>2
+	created, err := directory.Stat()
+	if err != nil {
+		return err
+	}
+	mode := 0o700 | readBits | readBits>>2 | info.Mode()&0o020 | created.Mode()&os.ModeSetgid
 	if _, err := unix.Fgetxattr(int(file.Fd()), aclAttribute, nil); err == nil {
 		mode |= 0o011 // The ACL of each file names its readers.
 	}

@@ -36,27 +36,44 @@ var (
 	encryptedFilePattern = regexp.MustCompile(`^\s*(age-encryption\.org/|\$ANSIBLE_VAULT;|Salted__|U2FsdGVkX1|-----BEGIN )`)
 )
 
+// File holds the lines of a key file, for a caller that needs more than Parse. A pipe can be read only once.
+type File struct {
+	path  string
+	lines []string
+}
+
+// Read reads the key file at path.
+func Read(path string) (File, error) {
+	lines, err := readLines(path)
+	return File{path, lines}, err
+}
+
 // Parse returns the result of parseLine for each line of the file that is not
 // blank or a "#" comment, and fails if there is none. The errors of parseLine
 // must not quote the line.
 func Parse[Key any](path string, parseLine func(line string) (Key, error)) ([]Key, error) {
-	lines, err := readLines(path)
+	file, err := Read(path)
 	if err != nil {
 		return nil, err
 	}
+	return ParseFile(file, parseLine)
+}
+
+// ParseFile is Parse for a result of Read.
+func ParseFile[Key any](file File, parseLine func(line string) (Key, error)) ([]Key, error) {
 	var keys []Key
-	for index, line := range lines {
+	for index, line := range file.lines {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
 		key, err := parseLine(line)
 		if err != nil {
-			return nil, fmt.Errorf("key file %s, line %d: %w", path, index+1, err)
+			return nil, fmt.Errorf("key file %s, line %d: %w", file.path, index+1, err)
 		}
 		keys = append(keys, key)
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("key file %s holds no key", path)
+		return nil, fmt.Errorf("key file %s holds no key", file.path)
 	}
 	return keys, nil
 }
@@ -121,21 +138,19 @@ func promoteLastKey(lines []string, path, keyPrefix string) ([]string, error) {
 }
 
 // CheckPromoted fails if the newest key of a rotation is not yet the first one.
-func CheckPromoted(path string) error {
-	lines, err := readLines(path)
-	if index := slices.IndexFunc(lines, isPendingMark); index >= 0 {
+func (f File) CheckPromoted() error {
+	if index := slices.IndexFunc(f.lines, isPendingMark); index >= 0 {
 		return fmt.Errorf("the first key of %s is still the old one: run keygen --promote, or delete line %d if it is not",
-			path, index+1)
+			f.path, index+1)
 	}
-	return err
+	return nil
 }
 
 // CheckOrderRecorded fails if the file has several keys, and no promotion followed the last one.
 // Earlier releases wrote no PendingMark, so that key can be newer than the first.
-func CheckOrderRecorded(path string) error {
-	lines, err := readLines(path)
+func (f File) CheckOrderRecorded() error {
 	keyCount, isRecorded := 0, false
-	for _, line := range lines {
+	for _, line := range f.lines {
 		if line = strings.TrimSpace(line); isPromotionMark(line) {
 			isRecorded = true
 		} else if line != "" && line[0] != '#' {
@@ -144,9 +159,9 @@ func CheckOrderRecorded(path string) error {
 	}
 	if keyCount > 1 && !isRecorded {
 		return fmt.Errorf("%s does not record which key is the new one: if it is the last, run keygen --promote, "+
-			"and if it is the first, append the line %q", path, promotionMark)
+			"and if it is the first, append the line %q", f.path, promotionMark)
 	}
-	return err
+	return nil
 }
 
 func isPendingMark(line string) bool { return strings.TrimSpace(line) == PendingMark }

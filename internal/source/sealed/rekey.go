@@ -43,6 +43,9 @@ type Rekeyer struct {
 // ErrNeedsReseal means that an age file that no manifest lists opens only with a retired key.
 var ErrNeedsReseal = errors.New("it is not a manifest, and only an old key opens it")
 
+var errUnknownRecipient = errors.New("adding a recipient could drop one that --identity lacks: " +
+	"pass that key with both --identity and --recipient, or leave out the new --recipient")
+
 // listIdentities returns the retired identities first, so that a manifest is opened by one of them if possible.
 func (r Rekeyer) listIdentities() (identities []Identity) {
 	for _, identity := range append([]Identity{r.Current}, r.OtherIdentities...) {
@@ -68,6 +71,9 @@ func (r Rekeyer) rekeyManifest(
 		text, identity, err := file.decrypt(ctx, identities)
 		if err != nil || identity.GetID() == r.Current.GetID() && !writer.addsRecipient(file.stored, identities) {
 			return text, false, err
+		}
+		if _, foreignCount := countStanzas(file.stored, identities); foreignCount > 0 && identity.GetID() == r.Current.GetID() {
+			return text, false, errUnknownRecipient
 		}
 		if r.OnOtherIdentity != nil && identity.GetID() != r.Current.GetID() {
 			r.OnOtherIdentity()
