@@ -20,7 +20,11 @@ All runs had three cores of a busy machine, so the tester's case was scaled: a g
 | Only the queue for recent sessions, with either threshold for suspension | 0, 299, 0, 276, 76 | 2.6 to 6.2 |
 | **With the order of connections** | 0, 0 | 1.0, 2.2 |
 
-**Open:** viewers that start during the surge are still suspended when the gateway has started too many, and count as rebuffering.
+**Not confirmed at full size.** On four cores, which the gateway shared with the load generators, the tester's case stalled 16 and 794 of the 800
+earlier viewers, and 283 and 799 after [the next change](bug-saturated-gateway-rebuffers.md). In traces, those 800 alone saturated the gateway
+while they arrived, so they counted as part of the surge. With 300 earlier viewers and the same 18,000 stock players, none stalled in either version.
+
+Viewers that start during the surge are suspended when the gateway has started too many, and count as rebuffering.
 `BenchmarkSaturation` at three times the capacity, one run each:
 
 | Variant | 1,000 cold viewers: rebuffering; timeouts | 1,600 viewers of 5 titles |

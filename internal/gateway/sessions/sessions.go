@@ -58,7 +58,8 @@ type stripe struct {
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed()}
 	table.starts.credit, table.starts.grantCounts = math.Inf(1), map[uint64]int{}
-	table.turns.permits = make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0))
+	table.turns.freeCount = turnsPerCore * runtime.GOMAXPROCS(0)
+	table.starts.suspensionExpiries = map[uint64]time.Duration{}
 	var fileLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
 	table.newcomerHoldLimit = int64(min(fileLimit.Cur/2, maxNewcomerHolds))

@@ -3,6 +3,7 @@ package sessions
 import (
 	"container/list"
 	"hash/maphash"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -25,11 +26,16 @@ const (
 	// While many sessions wait, the started ones grow by a share in this range each second: the less delay, the faster.
 	minGrowthRate, maxGrowthRate = 0.01, 0.05
 	delaySampleSpan              = 5
+	// Near the capacity, only garbage collections cause a delay. So newcomers follow its peak, which decays by peakDecay in each sample.
+	// At maxPeakDelay their growth rate is minNewcomerRate.
+	maxPeakDelay, peakDecay, minNewcomerRate = 300 * time.Millisecond, 0.98, 0.002
 	// A CPU delay above suspensionDelay throughout a suspensionPeriod suspends up to
 	// maxSuspendedShare of the sessions: those without which the queue ends within drainPeriod.
 	suspensionDelay               = 500 * time.Millisecond
 	suspensionPeriod, drainPeriod = 2 * time.Second, 15 * time.Second
 	maxSuspendedShare             = 0.1
+	// A suspended session retries within resumptionDelay. No newcomer starts until it has resumed, or missed a retry.
+	resumptionDelay, resumptionTimeout = 2 * time.Second, 5 * time.Second
 	// Newcomers replace ended sessions at once, up to refillShare of a count that decays by refillDecay in each sample.
 	refillShare, refillDecay = 0.9, 0.995
 )
@@ -50,10 +56,13 @@ type startLimiter struct {
 	waitExpiries [1 << 16]time.Duration
 	// retryDeadlines is indexed likewise. A session counts as waiting until then, unless it starts.
 	retryDeadlines [1 << 16]time.Duration
+	// suspensionExpiries holds the time until which each suspended session precedes the newcomers, by that hash.
+	suspensionExpiries map[uint64]time.Duration
 	// pacingTime is the time for which the CPU delay has exceeded pacingDelay.
 	pacingTime time.Duration
 	// refillCount is the number of grants below which a session starts without credit.
 	refillCount float64
+	peakDelay   time.Duration
 	// lastRetryAt is the latest time for which a retry is scheduled.
 	lastRetryAt time.Duration
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
@@ -91,7 +100,10 @@ func (g *startGrant) releaseLocked() {
 	}
 }
 
-func (l *startLimiter) hasCapacityLocked() bool {
+func (l *startLimiter) hasCapacityLocked(nameHash uint64) bool {
+	if _, isSuspended := l.suspensionExpiries[nameHash]; !isSuspended && len(l.suspensionExpiries) > 0 {
+		return l.grants.Len() < ramp.MinSessionCount
+	}
 	return l.credit >= 1 || l.grants.Len() < max(ramp.MinSessionCount, int(l.refillCount))
 }
 
@@ -99,7 +111,7 @@ func (l *startLimiter) hasCapacityLocked() bool {
 func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostpone bool) (*startGrant, time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.hasCapacityLocked() {
+	if !l.hasCapacityLocked(nameHash) {
 		return nil, l.scheduleRetryLocked(now, nameHash)
 	} else if canPostpone && l.pacingTime > 0 && now > l.lastRetryAt {
 		return nil, 0
@@ -118,6 +130,7 @@ func (l *startLimiter) addGrantLocked(grantedAt time.Duration, nameHash uint64) 
 	grant := &startGrant{limiter: l, nameHash: nameHash, grantedAt: grantedAt}
 	l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
 	l.grantCounts[nameHash]++
+	delete(l.suspensionExpiries, nameHash)
 	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
 	return grant
 }
@@ -133,6 +146,9 @@ func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (
 	}
 	*expiry = now + 2*maxRetryDelay
 	retryDelay = ComputeRetryDelay(wait, l.lastRetryAt-now)
+	if _, isSuspended := l.suspensionExpiries[nameHash]; isSuspended {
+		retryDelay, l.suspensionExpiries[nameHash] = ComputeRetryDelay(resumptionDelay, resumptionDelay), now+resumptionTimeout
+	}
 	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = now + retryDelay + minRetryDelay
 	return retryDelay
 }
@@ -145,8 +161,9 @@ func (l *startLimiter) suspendExcessLocked(now, latestDelay time.Duration) {
 	case now-l.excessStart >= suspensionPeriod:
 		share := min((delay-l.initialDelay)/(now-l.excessStart).Seconds()+delay/drainPeriod.Seconds(), maxSuspendedShare)
 		for range min(int(share*float64(l.grants.Len())), l.grants.Len()-ramp.MinSessionCount) {
-			l.grants.Back().Value.(*startGrant).releaseLocked()
-			l.refillCount = 0
+			latest := l.grants.Back().Value.(*startGrant)
+			latest.releaseLocked()
+			l.refillCount, l.suspensionExpiries[latest.nameHash] = 0, now+resumptionTimeout
 		}
 		// The suspended sessions send requests for one more period.
 		l.excessStart = now + suspensionPeriod
@@ -161,15 +178,20 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
+	maps.DeleteFunc(t.starts.suspensionExpiries, func(_ uint64, expiry time.Duration) bool { return now >= expiry })
 	t.starts.suspendExcessLocked(now, cpuDelay)
 	if t.starts.pacingTime += ramp.UpdateInterval; max(cpuDelay, turnDelay) <= pacingDelay {
 		t.starts.pacingTime = 0
 	}
 	t.starts.refillCount = max(refillDecay*t.starts.refillCount, refillShare*float64(t.starts.grants.Len()))
 	t.starts.ramp.AddSample(max(cpuDelay, turnDelay, readDelay))
+	t.starts.peakDelay = min(max(time.Duration(peakDecay*float64(t.starts.peakDelay)), cpuDelay, turnDelay), 2*maxPeakDelay)
 	rate := t.starts.ramp.ComputeRate(t.starts.grants.Len())
 	if t.starts.pacingTime >= maxPacingTime || t.starts.lastRetryAt > now+2*minRetryDelay {
 		growthRate := max(maxGrowthRate*(1-t.starts.cpuDelay.Mean/ramp.MaxDelay.Seconds()), minGrowthRate)
+		if len(t.starts.suspensionExpiries) == 0 {
+			growthRate = min(growthRate, max(maxGrowthRate*(1-float64(t.starts.peakDelay)/float64(maxPeakDelay)), minNewcomerRate))
+		}
 		rate = min(rate, growthRate*float64(max(t.starts.grants.Len(), minScaledCount)))
 	}
 	added := rate * ramp.UpdateInterval.Seconds()
@@ -229,7 +251,7 @@ func (t *Table) ScheduleRetry(name string) time.Duration {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	nameHash := maphash.String(t.seed, name)
-	if t.starts.grantCounts[nameHash] > 0 || t.starts.hasCapacityLocked() {
+	if t.starts.grantCounts[nameHash] > 0 || t.starts.hasCapacityLocked(nameHash) {
 		return 0
 	}
 	return t.starts.scheduleRetryLocked(time.Since(t.createdAt), nameHash)

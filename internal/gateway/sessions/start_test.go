@@ -53,15 +53,32 @@ func TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries(t *testin
 		firstDelays, secondDelays := startSessions(table, 1900), startSessions(table, 1900)
 		require.Len(t, firstDelays, 1000)
 		require.Less(t, firstDelays[0], retryPeriod/2)
-		require.Greater(t, slices.Min(secondDelays), retryPeriod/2)
+		require.Greater(t, slices.Min(secondDelays[100:]), retryPeriod/2)
+		require.LessOrEqual(t, slices.Max(secondDelays[:100]), resumptionDelay, "the suspended sessions retry soon")
 		startSessions(table, 1900)
-		require.Less(t, slices.Min(startSessions(table, 1900)), maxRetryDelay/2, "the retries of a long queue are spread")
+		require.Less(t, slices.Min(startSessions(table, 1900)[100:]), maxRetryDelay/2, "the retries of a long queue are spread")
 		require.Zero(t, table.CountSessions()-1000, "a refusal creates no session")
 
 		for number := range 900 {
 			table.EndSession(ID{Name: strconv.Itoa(number)})
 		}
-		require.Len(t, startSessions(table, 900), 90, "ended sessions are replaced while the queue drains")
+		require.Len(t, startSessions(table, 1000), 900-ramp.MinSessionCount, "the suspended sessions go first")
+		require.Len(t, startSessions(table, 1000), 190, "ended sessions are replaced while the queue drains")
+	})
+}
+
+func TestPeriodicDelaysStopTheGrowthWhileSessionsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(demandSet{})
+		startSessions(table, 1000)
+		for range 5 {
+			addSamples(table, 500*time.Millisecond, suspensionDelay, 0)
+			for range 20 {
+				addSamples(table, ramp.UpdateInterval, 0, 0)
+				startSessions(table, 2000)
+			}
+		}
+		require.Less(t, table.starts.grants.Len(), 1050)
 	})
 }
 

@@ -3,9 +3,13 @@ package sessions
 import (
 	"context"
 	"hash/maphash"
+	"math"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 )
 
 // journal/bug-surge-stalls-playing-viewers.md has the measurements behind these values.
@@ -15,7 +19,7 @@ const (
 	// A session is recent unless it started surgeLeadTime before the congestion, which shows only after its cause.
 	surgeLeadTime = 3 * time.Second
 	// A wait for a turn causes no timeout of a statement, so it must be turnDelayTolerance times as long to suspend sessions.
-	turnDelayTolerance = 4
+	turnDelayTolerance = 2
 	// A congestion ends congestionHoldTime after the last delay above pacingDelay, once no session waits.
 	congestionHoldTime = 5 * time.Second
 )
@@ -23,21 +27,67 @@ const (
 // turnQueue makes the requests of recent sessions wait outside the run queue while the gateway is congested.
 // The runtime has no priorities, so they would otherwise delay every other request, statement and connection alike.
 type turnQueue struct {
-	permits chan struct{}
+	mutex     sync.Mutex
+	freeCount int
+	// waiters is ordered by the start of their sessions: in a long congestion, all sessions are recent.
+	waiters timeheap.Heap[turnWaiter]
 	// congestedAt is the start of the congestion, or 0.
-	congestedAt  atomic.Int64
-	waitingCount atomic.Int64
-	latestWait   atomic.Int64
+	congestedAt atomic.Int64
 	// delayedAt is the time of the last delay above pacingDelay. startLimiter.mutex guards it.
 	delayedAt time.Duration
 }
 
+type turnWaiter struct {
+	queuedAt time.Time
+	granted  chan struct{}
+}
+
+func (q *turnQueue) computeMeanWait() (mean time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	for _, node := range q.waiters {
+		mean += now.Sub(node.Value.queuedAt) / time.Duration(len(q.waiters))
+	}
+	return mean
+}
+
+// acquireTurn returns nil if the caller must call releaseTurn. startedAt is the start of its session.
+func (q *turnQueue) acquireTurn(ctx context.Context, startedAt time.Duration) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.freeCount > 0 {
+		q.freeCount--
+		return nil
+	}
+	node := &timeheap.Node[turnWaiter]{Value: turnWaiter{queuedAt: time.Now(), granted: make(chan struct{})}}
+	q.waiters.Set(node, startedAt)
+	q.mutex.Unlock()
+	select {
+	case <-node.Value.granted:
+	case <-ctx.Done():
+	}
+	q.mutex.Lock()
+	if node.Owner == nil {
+		return nil
+	}
+	node.Remove()
+	return context.Cause(ctx)
+}
+
+func (q *turnQueue) releaseTurn() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if next, isFound := q.waiters.PopDue(math.MaxInt64); isFound {
+		close(next.granted)
+	} else {
+		q.freeCount++
+	}
+}
+
 // addSampleLocked takes the delay of the run queue, and returns the wait for a turn.
 func (q *turnQueue) addSampleLocked(now, cpuDelay time.Duration, hasWaitingSessions bool) (turnDelay time.Duration) {
-	if q.waitingCount.Load() > 0 {
-		turnDelay = time.Duration(q.latestWait.Load())
-	}
-	if max(cpuDelay, turnDelay) > pacingDelay {
+	if turnDelay = q.computeMeanWait(); max(cpuDelay, turnDelay) > pacingDelay {
 		q.delayedAt = now
 		q.congestedAt.CompareAndSwap(0, int64(now))
 	} else if now-q.delayedAt > congestionHoldTime && !hasWaitingSessions {
@@ -50,26 +100,22 @@ func (q *turnQueue) addSampleLocked(now, cpuDelay time.Duration, hasWaitingSessi
 // It calls getContext only for a request that must queue.
 func (t *Table) WaitForTurn(id ID, getContext func() context.Context) error {
 	q := &t.turns
-	congestedAt, isRecent := time.Duration(q.congestedAt.Load()), false
+	congestedAt := time.Duration(q.congestedAt.Load())
+	var grant *startGrant
 	if congestedAt != 0 {
 		t.useGroup(maphash.String(t.seed, id.Name), func(_ time.Duration, g *Group) {
-			current := g.findSession(id)
-			isRecent = current != nil && current.grant != nil && current.grant.grantedAt > congestedAt-surgeLeadTime
+			if current := g.findSession(id); current != nil {
+				grant = current.grant
+			}
 		})
 	}
-	if !isRecent {
+	if grant == nil || grant.grantedAt <= congestedAt-surgeLeadTime {
 		return nil
 	}
-	ctx, queuedAt := getContext(), time.Now()
-	q.waitingCount.Add(1)
-	defer q.waitingCount.Add(-1)
-	select {
-	case q.permits <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := q.acquireTurn(getContext(), grant.grantedAt); err != nil {
+		return err
 	}
 	runtime.Gosched()
-	<-q.permits
-	q.latestWait.Store(int64(time.Since(queuedAt)))
+	q.releaseTurn()
 	return nil
 }

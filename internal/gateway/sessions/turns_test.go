@@ -17,9 +17,7 @@ func TestOnlyRecentSessionsWaitForATurnAndOnlyInACongestion(t *testing.T) {
 		table.StartSession(earlier)
 		time.Sleep(time.Minute)
 		table.StartSession(recent)
-		for range cap(table.turns.permits) {
-			table.turns.permits <- struct{}{}
-		}
+		table.turns.freeCount = 0
 		waitForTurn := func(id ID) error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
@@ -36,14 +34,33 @@ func TestOnlyRecentSessionsWaitForATurnAndOnlyInACongestion(t *testing.T) {
 }
 
 func TestWaitForATurnLimitsTheStartOfSessions(t *testing.T) {
-	table := NewTable(demandSet{})
-	for number := range ramp.MinSessionCount {
-		table.StartSession(ID{Name: string(rune(number))})
-	}
-	table.turns.waitingCount.Store(1)
-	table.turns.latestWait.Store(int64(2 * ramp.MaxDelay))
-	for range 3 {
-		table.AddDelaySample(0, 0)
-	}
-	require.Zero(t, table.GetStartRate())
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(demandSet{})
+		startSessions(table, ramp.MinSessionCount)
+		table.turns.freeCount = 0
+		go func() { _ = table.turns.acquireTurn(t.Context(), 0) }()
+		time.Sleep(2 * ramp.MaxDelay)
+		for range 3 {
+			table.AddDelaySample(0, 0)
+		}
+		require.Zero(t, table.GetStartRate())
+	})
+}
+
+func TestTheOldestSessionGetsTheNextTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue turnQueue
+		granted := make(chan time.Duration)
+		for _, startedAt := range []time.Duration{3, 1, 2} {
+			go func() {
+				_ = queue.acquireTurn(t.Context(), startedAt)
+				granted <- startedAt
+			}()
+			synctest.Wait()
+		}
+		for expected := range time.Duration(3) {
+			queue.releaseTurn()
+			require.Equal(t, expected+1, <-granted)
+		}
+	})
 }
