@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
 // Client calls a gateway. It is safe for concurrent use. It never retries, except on its FallbackURLs.
@@ -127,6 +128,9 @@ func (c *Client) sendRequest(
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
 		return nil, readProblem(response)
+	}
+	if hasProgress, isWatched := ctx.Value(progressKey{}).(*atomic.Bool); isWatched {
+		response.Body = progressReader{ReadCloser: response.Body, hasProgress: hasProgress}
 	}
 	return response, nil
 }

@@ -26,6 +26,20 @@ func (e silentGatewayError) Error() string {
 	return fmt.Sprintf("gateway %s did not answer a health check within %s", e.baseURL, healthCheckTimeout)
 }
 
+// progressKey is the context key of the progressReader.hasProgress of a call.
+type progressKey struct{}
+
+// progressReader records that a body is arriving. On a slow link, a health check can time out behind it.
+type progressReader struct {
+	io.ReadCloser
+	hasProgress *atomic.Bool
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	defer r.hasProgress.Store(true)
+	return r.ReadCloser.Read(buffer)
+}
+
 // callWithFailover returns the first result of call that another gateway would not improve, or else the last response.
 func callWithFailover[Result any](
 	ctx context.Context, c *Client, call func(ctx context.Context, baseURL string) (Result, error),
@@ -38,8 +52,9 @@ func callWithFailover[Result any](
 	index, hasResponse := int(firstIndex)%len(baseURLs), false
 	for range baseURLs {
 		attemptContext, cancel := context.WithCancelCause(ctx)
-		go c.detectSilence(attemptContext, cancel, baseURLs, index)
-		attemptResult, attemptErr := call(attemptContext, baseURLs[index])
+		var hasProgress atomic.Bool
+		go c.detectSilence(attemptContext, cancel, baseURLs, index, &hasProgress)
+		attemptResult, attemptErr := call(context.WithValue(attemptContext, progressKey{}, &hasProgress), baseURLs[index])
 		cancel(nil)
 		if !needsFailover(attemptResult, attemptErr) {
 			atomic.CompareAndSwapInt32(&c.gatewayIndex, firstIndex, int32(index))
@@ -77,10 +92,13 @@ func needsFailover(result any, err error) bool {
 }
 
 // detectSilence runs until ctx ends. It keeps the call to baseURLs[index] if the other gateways are as slow.
-func (c *Client) detectSilence(ctx context.Context, cancel context.CancelCauseFunc, baseURLs []string, index int) {
+func (c *Client) detectSilence(
+	ctx context.Context, cancel context.CancelCauseFunc, baseURLs []string, index int, hasProgress *atomic.Bool,
+) {
 	for wait.Sleep(ctx, healthCheckInterval) == nil {
 		// A gateway that shuts down refuses connections, and still completes its requests.
-		if !errors.Is(c.checkHealth(ctx, baseURLs[index], "/healthz"), context.DeadlineExceeded) {
+		if hasProgress.Swap(false) || !errors.Is(c.checkHealth(ctx, baseURLs[index], "/healthz"), context.DeadlineExceeded) ||
+			hasProgress.Load() {
 			continue
 		}
 		for otherIndex, otherURL := range baseURLs {

@@ -84,6 +84,22 @@ func TestClientWaitsForASlowGatewayIfNoOtherIsReady(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestClientKeepsAResponseThatIsArriving(t *testing.T) {
+	t.Parallel()
+	api := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		for range 75 {
+			_, _ = io.WriteString(writer, " ")
+			_ = http.NewResponseController(writer).Flush()
+			time.Sleep(20 * time.Millisecond)
+		}
+		respondAsHealthy(writer, request)
+	})
+	api.FallbackURLs = []string{newTestClient(t, respondWith(http.StatusOK, "{}")).BaseURL}
+	result, err := api.PutDemand(t.Context(), "session", Demand{Title: "film"})
+	require.NoError(t, err)
+	require.Equal(t, 6.0, result.ReadyUntilSeconds)
+}
+
 func TestClientReturnsTheProblemIfNoGatewayCanServe(t *testing.T) {
 	api := newTestClient(t, respondAsIsolated)
 	api.FallbackURLs = []string{newTestClient(t, abortConnection).BaseURL}

@@ -18,7 +18,7 @@ type Problem struct {
 	// Code identifies the cause. It is empty if the response came from a proxy.
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
-	// IsIsolated reports that this gateway is busy because it lacks the store, a scheduler or a worker. Another can succeed at once.
+	// IsIsolated reports that this gateway is busy because it lacks another role or the source. Another can succeed at once.
 	IsIsolated bool `json:"isolated,omitempty"`
 	// IsWaiting reports that the request's session waits for capacity: see Client.WaitForAdmission.
 	IsWaiting bool `json:"waiting,omitempty"`

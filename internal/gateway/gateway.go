@@ -112,6 +112,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	defer resolver.Close()
 	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
 	contacts := startContacts(componentContext, &components, config.Store, router, workers, group)
+	contacts.GetSourceLinkContext = startConnectivity(componentContext, &components, httpapi.ErrNoSource,
+		newSourceLinkCheck(componentContext, monitor.IsSourceReadable, router.GetStatus))
 	go monitor.WatchSource(componentContext, config.Catalog)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
 	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })

@@ -86,7 +86,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 		GatewayName: "gateway-0", Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Catalog: h.catalog, View: view,
 		Sessions: sessions.NewTable(h.schedulers), Schedulers: h.schedulers, Store: h.store, SendBudget: sendbudget.New(1 << 30),
-		Contacts: Contacts{context.Background, context.Background, context.Background, context.Background},
+		Contacts: Contacts{context.Background, context.Background, context.Background, context.Background, context.Background},
 		Monitor:  &health.Monitor{}, Forecast: &health.DiskForecast{}, Workers: &h.workers,
 	}
 	for _, option := range options {

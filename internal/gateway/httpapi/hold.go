@@ -21,6 +21,9 @@ var ErrNoScheduler = problem.Errorf(problem.Busy, "this gateway reaches no sched
 // ErrNoWorker fails the requests that need a remux, if another gateway may serve them.
 var ErrNoWorker = problem.Errorf(problem.Busy, "this gateway reaches no worker: try another gateway")
 
+// ErrNoSource replaces a failure of the source that another gateway does not have.
+var ErrNoSource = problem.Errorf(problem.Busy, "this gateway cannot read the source: try another gateway")
+
 // getContext starts the timer of the request timeout on first use: a cached segment needs none.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {

@@ -143,3 +143,14 @@ func TestViewersOfOriginalsLeaveAGatewayThatReachesNoWorker(t *testing.T) {
 		config.GetWorkerLinkContext = func() context.Context { return workers }
 	})
 }
+
+func TestNewTitlesLeaveAGatewayThatAloneLacksTheSource(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.catalog.setHung(true)
+		h.requireIsolation("/v1/titles/new.mp4/playlist.m3u8")
+	}, func(config *Config) {
+		link, loseLink := context.WithCancel(context.Background())
+		loseLink()
+		config.GetSourceLinkContext = func() context.Context { return link }
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -57,9 +58,9 @@ var statusByCode = map[problem.Code]int{
 	problem.StoreFull:         http.StatusInsufficientStorage,
 }
 
-// isPartialIsolation reports whether err means that the gateway lacks a role that ready segments do not need.
+// isPartialIsolation reports whether err means that the gateway lacks something that ready segments do not need.
 func isPartialIsolation(err error) bool {
-	return errors.Is(err, ErrNoScheduler) || errors.Is(err, ErrNoWorker)
+	return errors.Is(err, ErrNoScheduler) || errors.Is(err, ErrNoWorker) || errors.Is(err, ErrNoSource)
 }
 
 // findCause returns the reason for a retryable err, which a component that was only cancelled cannot know.
@@ -80,6 +81,9 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	if errors.Is(context.Cause(request.Context()), context.Canceled) {
 		// The client has closed its side. An empty 200 response would read as a valid segment.
 		panic(http.ErrAbortHandler)
+	}
+	if titles.IsSourceFailure(err) && s.GetSourceLinkContext().Err() != nil {
+		err = ErrNoSource
 	}
 	code, detail := problem.GetCode(err), err.Error()
 	if _, isPublic := errors.AsType[*problem.Error](err); !isPublic || statusByCode[code] == 0 {

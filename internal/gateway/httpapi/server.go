@@ -62,6 +62,8 @@ type Contacts struct {
 	GetSchedulerLinkContext func() context.Context
 	// GetWorkerLinkContext ends with ErrNoWorker when the gateway reaches none of the workers that the schedulers do.
 	GetWorkerLinkContext func() context.Context
+	// GetSourceLinkContext ends with ErrNoSource when the gateway cannot read the source, and another can.
+	GetSourceLinkContext func() context.Context
 }
 
 // Config holds the components behind the API.

@@ -2,6 +2,7 @@ package titles
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,11 @@ const (
 )
 
 var errSourceTimeout = problem.Errorf(problem.Busy, "the source did not answer in time")
+
+// IsSourceFailure reports whether err means that the source has failed or has not answered.
+func IsSourceFailure(err error) bool {
+	return errors.Is(err, errSourceTimeout) || problem.GetCode(err) == problem.SourceUnavailable
+}
 
 // poller caches what the source says about each title, and keeps it while the source is unreachable.
 type poller[Value any] struct {

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/client"
+)
+
+func TestAnUnreadableSourceIsolatesAGatewayOnlyBesideAHealthyOne(t *testing.T) {
+	for _, isOtherHealthy := range []bool{false, true} {
+		isReadable := false
+		checkLink := newSourceLinkCheck(t.Context(), func() bool { return isReadable }, func(context.Context) (client.Status, error) {
+			return client.Status{Nodes: []client.Node{{Role: "worker", IsHealthy: true}, {Role: "gateway", IsHealthy: isOtherHealthy}}}, nil
+		})
+		for range maxSourceDisagreementCount {
+			require.True(t, checkLink())
+		}
+		for range checksPerStatus {
+			checkLink()
+		}
+		require.Equal(t, !isOtherHealthy, checkLink())
+		isReadable = true
+		require.True(t, checkLink())
+	}
+}
