@@ -57,10 +57,23 @@ func (t *leaseTable) checkWorkers() {
 		case held.isHedge && len(held.holder.slots) == 0:
 			// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
 			t.revokeLease(held, held.Segments.End)
-		case !held.isHedge && t.hedgeCount <= t.slotCount/slotsPerHedge:
+		case held.isHedge && held.nextIndex == held.Segments.Start && t.now-held.progressedAt > demand.MustDeadline/2:
+			held.track.title.stalledUntil = t.now + faultRetention
+		case !held.isHedge && t.hasHedgeBudget(held.track.title):
 			t.hedgeLease(held)
 		}
 	}
+}
+
+// hasHedgeBudget gives the stalled titles one budget and the others another, because a hedge of a stalled title does not end.
+func (t *leaseTable) hasHedgeBudget(hedged *title) bool {
+	count := 0
+	for _, hedge := range t.hedges {
+		if (hedge.track.title.stalledUntil > t.now) == (hedged.stalledUntil > t.now) {
+			count++
+		}
+	}
+	return count <= t.slotCount/slotsPerHedge
 }
 
 // isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate.
@@ -113,6 +126,6 @@ func (t *leaseTable) hedgeLease(held *lease) {
 		pushed.isHedge = true
 		t.titles.scheduleRescan(held.track.title, t.now)
 		t.statistics.HedgeCount++
-		t.hedgeCount++
+		t.hedges = append(t.hedges, pushed)
 	}
 }

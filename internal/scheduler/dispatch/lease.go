@@ -18,9 +18,9 @@ type leaseTable struct {
 	pool        *workerPool
 	planner     *claimPlanner
 	nextClaimID claim.ID
-	// hedgeCount is the number of leases that are hedges.
-	hedgeCount int
-	retries    []retry
+	// hedges lists the leases that are hedges.
+	hedges  []*lease
+	retries []retry
 }
 
 // lease is the scheduler's record of a claim. It lasts until all its segments are ready.
@@ -116,7 +116,7 @@ func (t *leaseTable) removeLease(held *lease) {
 	held.holder.leases = deleteLease(held.holder.leases, held)
 	if held.isHedge {
 		held.isHedge = false
-		t.hedgeCount--
+		t.hedges = deleteLease(t.hedges, held)
 	}
 }
 

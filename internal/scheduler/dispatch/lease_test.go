@@ -49,6 +49,16 @@ func TestAnOverduePublishIsHedgedOnceAndTheLoserCancelled(t *testing.T) {
 	require.Equal(t, []claim.Truncation{{ID: hedges[0].ID, End: segmentCount - 1}}, h.truncations)
 }
 
+func TestAStalledTitleLeavesHedgesForOtherTitles(t *testing.T) {
+	h, _ := claimLastSegment(t)
+	reportSlots := func() []claim.Claim {
+		return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack)...)
+	}
+	requireClaims(t, "a:199", h.advanceTime(10*time.Second, reportSlots))
+	requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
+	requireClaims(t, "b:199", h.advanceTime(10*time.Second, reportSlots))
+}
+
 func TestALostHedgeIsReplaced(t *testing.T) {
 	reportKind := func(kind claim.OutcomeKind, err error) func(*schedulerHarness, claim.Claim) {
 		return func(h *schedulerHarness, hedge claim.Claim) {

@@ -46,6 +46,8 @@ type title struct {
 	probeWait, probedAt time.Duration
 	// lastWorker received the latest claim, so it has the source and its index cached.
 	lastWorker *worker
+	// stalledUntil follows a hedge whose encode was overdue too, so that the source is the probable cause.
+	stalledUntil time.Duration
 
 	// waitingSince is the start of the wait for the next turn at background work.
 	waitingSince time.Duration
