@@ -13,7 +13,8 @@ func TestAnUnreadableSourceIsolatesAGatewayOnlyBesideAHealthyOne(t *testing.T) {
 	for _, isOtherHealthy := range []bool{false, true} {
 		isReadable := false
 		checkLink := newSourceLinkCheck(t.Context(), func() bool { return isReadable }, func(context.Context) (client.Status, error) {
-			return client.Status{Nodes: []client.Node{{Role: "worker", IsHealthy: true}, {Role: "gateway", IsHealthy: isOtherHealthy}}}, nil
+			nodes := []client.Node{{Role: "worker", IsHealthy: true}, {Role: "gateway", IsHealthy: isOtherHealthy}}
+			return client.Status{Nodes: nodes}, nil
 		})
 		for range maxSourceDisagreementCount {
 			require.True(t, checkLink())

@@ -26,7 +26,7 @@ const (
 	// While many sessions wait, the started ones grow by a share in this range each second: the less delay, the faster.
 	minGrowthRate, maxGrowthRate = 0.01, 0.05
 	delaySampleSpan              = 5
-	// Near the capacity, only garbage collections cause a delay. So newcomers follow its peak, which decays by peakDecay in each sample.
+	// Near the capacity, the delay is periodic. So newcomers follow its peak, which decays by peakDecay in each sample.
 	// At maxPeakDelay their growth rate is minNewcomerRate.
 	maxPeakDelay, peakDecay, minNewcomerRate = 300 * time.Millisecond, 0.98, 0.002
 	// A CPU delay above suspensionDelay throughout a suspensionPeriod suspends up to
