@@ -138,8 +138,10 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 	if f.stamped == nil {
 		return nil
 	}
-	// After a restore during the publish, this stores the copy's record again.
-	if err := f.waitForAcceptance(ctx); err != nil {
+	// After a restore during the publish, this stores the copy's record again, unless the whole version is undone.
+	if err := waitForCheck(ctx, f.title, f.guard.startCheck(f.title, f.stamped, roleEncoder)); errors.Is(err, errNotProbed) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.

@@ -70,6 +70,8 @@ type copyRecord struct {
 	HostName     string       `json:"host_name"`
 	RecordedAt   time.Time    `json:"recorded_at"`
 	SampleDigest uint64       `json:"sample_digest"`
+	// epoch precedes the reads of the store on which a new record is based.
+	epoch uint64
 }
 
 type copyKey struct {
@@ -171,6 +173,9 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, role
 		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 		defer cancel()
 		isMatch, err := g.checkCopy(ctx, title, file, role)
+		for errors.Is(err, storeclient.ErrEpochEnded) {
+			isMatch, err = g.checkCopy(ctx, title, file, min(role, roleEncoder))
+		}
 		if err != nil {
 			return nil, err
 		} else if !isMatch {
@@ -188,6 +193,7 @@ func (g *Guard) checkCopy(
 	if own.SampleDigest, err = hashSamples(ctx, file); err != nil {
 		return false, err
 	}
+	own.epoch = g.config.Store.GetEpoch()
 	firstKey := title.Key(segment.TrackSourceCopies, 0)
 	first, err := g.readRecord(ctx, firstKey)
 	if errors.Is(err, model.ErrNotFound) && role != rolePublisher {
@@ -276,7 +282,7 @@ func (g *Guard) readRecord(ctx context.Context, key segment.Key) (record copyRec
 func (g *Guard) publishRecord(ctx context.Context, key segment.Key, record copyRecord) error {
 	data, err := json.Marshal(record)
 	if err == nil {
-		_, _, err = g.config.Store.PublishContent(ctx, key, storeclient.Content{Data: data})
+		_, _, err = g.config.Store.PublishContent(ctx, key, storeclient.Content{Data: data, Epoch: &record.epoch})
 	}
 	return err
 }

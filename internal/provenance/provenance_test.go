@@ -328,6 +328,17 @@ func TestGatewayRecordsNothingForAVersionThatARestoreHasUndone(t *testing.T) {
 	require.Empty(t, gateway.store.contents)
 }
 
+func TestConfirmationRecordsNothingForAVersionThatARestoreHasUndone(t *testing.T) {
+	worker, _ := newMachines(t)
+	file := worker.readBlock(1, 1)
+	provenance, err := file.PreparePublish(t.Context())
+	require.NoError(t, err)
+	clear(worker.store.contents)
+	worker.store.epoch.Add(1)
+	require.NoError(t, file.ConfirmPublish(t.Context(), provenance))
+	require.Empty(t, worker.store.contents)
+}
+
 func TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible(t *testing.T) {
 	first, second := newMachines(t)
 	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
