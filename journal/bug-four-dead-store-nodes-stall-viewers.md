@@ -18,4 +18,7 @@ a scheduler's queue is late, but this work has been claimed, and waits in the wo
 In two runs of 40 s, late waits fell to 168 but rebuffering rose to 13%. The one run of the store overload script with the attempt failed narrowly, on those
 shared cores, and was not compared. The suspension still came about 6 s after the loss.
 
-**Left to try.** Take the new rate from k at once. No admission rule can serve all playing viewers unless the links are sized for k = 1.
+**Not tried.** Taking the new rate from k at once needs a link's rate, which nodes measure only while publishes queue. No admission rule can serve all playing
+viewers unless the links are sized for k = 1.
+
+**Test.** `four_dead_store_nodes` in e2e/knownbugs/timing: 240 late waits and 7.3% rebuffering, and none with `--control`.

@@ -20,3 +20,5 @@ dropping encoded segments could meet the limit. That was not tried.
 **The margin of TestSaturatedProcessors.** Its roofline counts only shard bytes. In one run of 5 s the leader's queue was never idle: shards took 86.5%, 27,000
 packets 8.1%, and other bytes, mostly Raft's entries for eight followers, 5.5%. So the limit of 85% is 98% of what this design can reach, and 19 commits of 1,081
 decide the test. Four runs gave 85.4 to 86.5%. The limit is unchanged. More margin needs a leader that takes fewer shards than its followers.
+
+The README lists the three strict forms that only report as known issues.
