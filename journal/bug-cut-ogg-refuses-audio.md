@@ -5,6 +5,7 @@
 **Cause.** The muxer writes a negative granule position, which ffprobe reports as a start of 1e16 s. It overflowed into a negative `-analyzeduration`.
 
 **Fix.** That duration is at least 1 s. The video already held its first frame with a valid timestamp.
+The first second plays audio from before the cut, as a sequential decode does.
 
 **Cost.** None.
 

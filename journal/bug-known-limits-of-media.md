@@ -13,15 +13,18 @@
 | ASF from GStreamer is refused | `avenc_wmv2`, `avenc_wmav2` and `asfmux` | The file has its audio at 0 and its video at 1,000 h. The refusal names that duration |
 | MPEG-4 with B-frames and dropped frames in AVI plays one gap late | A filter that gives each frame the DTS of its own packet | It fixed that file, and made the same slides from x264 play late, so it was removed. AVI has no PTS, and the two encoders use other conventions. Both play as in a sequential decode |
 | Variable-rate MPEG-PS differs from a sequential decode | 40 s with large and with small frames | Large: no frame differs. Small: 195 of 1,000 frames are off by up to 21, and 108 in the sequential decode. The file has no times for them. Open |
+| A seek in Chromium shows a neighbouring frame | Eight seeks in an original with B-frames at 2 fps | Four showed the previous frame. Open, without a test: original-replacements.md has the failed attempts |
+| hls.js places segments of `--b-frames` two frames late | Four seeks at 25 fps | Each showed the right frame. Seeks to a segment boundary were not tried |
+| Firefox draws a full-range original to a canvas as limited range | Grey 40 | 28 in Firefox, and 40 in Chromium from the same bytes. Its screen was not checked |
 
-Not tried again: a neighbouring frame after a seek in Chromium, the shift of `--b-frames` in hls.js, full range on a canvas in Firefox, and skipped
-blocks in a still scene. The first three are behaviours of players with right segments, and the last had 46 dB against the right frame.
+Not tried again: skipped blocks in a still scene, which had 46 dB against the right frame.
 For segments of two x264 versions in a browser, see bug-mixed-x264-stops-firefox.md.
 
 A tester's lead that H.264 with pauses in AVI and WMV, and AAC in a cut AVI file, differ from a sequential decode did not repeat: nine seeks in each of five
 such files were within one frame and 0.1 s of it.
 
 The differential tests passed 200 further seeds (7000 to 7199), and 100 each with sparse, poorly interleaved video and with edit lists.
+At ba66f2e they passed the seeds 41000 to 41199, and 41000 to 41099 of both other kinds, without a failure or a skip.
 
 ## Open
 

@@ -11,6 +11,9 @@
 **Fix.** The probe records open GOPs. They are refused after the chunk only if a readable packet changes the parameter sets. After a failed read, the scans for
 picture sizes, frame rates and parameter sets fall back to samples. So WMV, and H.264 in a small AVI file, play too, which they did not in 97a6821.
 
+**Comparison.** Both builds played 23 combinations of container and codec, in about 13 MB and 17 of them in 80 MB, each without one of four chunks. No segment
+with status 200 of the new build had a wrong frame number or silence. Over 1,000 segments play only now. Two AVI segments that border the chunk played only with 97a6821, for an unknown cause.
+
 **Kept.** If the first keyframe has parameter sets and later IDR pictures have none, the video after the chunk is refused, although 97a6821 played it.
 `TestSeekPastAChunkThatTheProbeCouldNotRead` has such a title, in which those frames would be wrong.
 

@@ -6,6 +6,9 @@
 
 **Fix.** For raw AC-3, E-AC-3 and DTS, the probe stores that ratio, which scales the timestamps and the duration. The review sees a duration that changes by over 0.1 s.
 
-**Cost.** None.
+A tester (a model) found 30 minutes at 48 kHz 0.4 s late after a start at 44.1 kHz. So the ratio applies only if the middle of the source has the first
+sample rate. In a file with both rates, parts can still drift by 0.02%.
 
-**Test.** `TestRawAC3At44100HzDoesNotDrift`.
+**Cost.** One more run of ffprobe for such a file.
+
+**Test.** `TestRawAC3At44100HzDoesNotDrift`, `TestRawAC3ThatOnlyStartsAt44100HzIsNotScaled`.

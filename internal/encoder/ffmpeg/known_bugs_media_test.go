@@ -123,3 +123,12 @@ func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
 	}
 	expectSymptom(t, wrongCount > 5, "%d frames are shown at another time", wrongCount)
 }
+
+func TestAVIWithZerosInItsIndexKeepsItsTimes(t *testing.T) {
+	t.Parallel()
+	data := signal{extension: "avi", options: "-c:v mpeg4 -g 5 -an"}.generateSource(t)
+	const entryBytes = 16
+	clear(data[bytes.LastIndex(data, []byte("idx1"))+8+20*entryBytes:][:20*entryBytes])
+	number := decodeFrameNumbers(t, probeTitle(t, data).encodeWithInit(t, segment.Track360p, 2))[0]
+	expectSymptom(t, number != 100, "segment 2 starts with frame %d, expected 100", number)
+}

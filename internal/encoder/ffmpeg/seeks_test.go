@@ -143,3 +143,10 @@ func TestOggThatWasCutWithinAGOPPlaysItsAudio(t *testing.T) {
 	title := probeTitle(t, generateFile(t, "ogv", "-ss 4.3 -i %s -c copy", writeTemporaryFile(t, "whole.ogv", whole)))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))), float32(0.05))
 }
+
+func TestRawAC3ThatOnlyStartsAt44100HzIsNotScaled(t *testing.T) {
+	t.Parallel()
+	const options = "-f lavfi -i sine=d=%d:r=%d -b:a 32k"
+	data := slices.Concat(generateFile(t, "ac3", options, 4, 44100), bytes.Repeat(generateFile(t, "ac3", options, 8, 48000), 100))
+	require.InDelta(t, 804, probeTitle(t, data).Manifest.Duration.Seconds(), 0.06)
+}

@@ -2,6 +2,8 @@ package probe
 
 import (
 	"cmp"
+	"context"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -69,4 +71,21 @@ func computeTimestampScale(report *streamReport, audio *media.Audio, format stri
 		return 0
 	}
 	return float64(numerator) / float64(numerator-numerator%denominator)
+}
+
+// confirmTimestampScale clears audio.TimestampScale if the middle of the source has another sample rate than its start.
+func (s Scanner) confirmTimestampScale(ctx context.Context, audio *media.Audio) error {
+	const sampleBytes = 64 << 10
+	if audio.TimestampScale == 0 {
+		return nil
+	}
+	offset := s.Source.Size() / 2
+	section := io.NewSectionReader(s.Source, offset, min(sampleBytes, offset))
+	middle, err := readHead(ctx, s.Runner, section, "-f", s.Description.Format)
+	if hasSeekFailed(err) {
+		return nil
+	} else if err == nil && len(middle.Streams) > 0 && middle.Streams[0].SampleRate != audio.SampleRate {
+		audio.TimestampScale = 0
+	}
+	return err
 }

@@ -99,6 +99,9 @@ func describeHead(
 		case len(stream.frames) > 0:
 			audio := describeAudio(&stream)
 			audio.TimestampScale = computeTimestampScale(&stream, audio, description.Format)
+			if err := (Scanner{runner, source, description}).confirmTimestampScale(ctx, audio); err != nil {
+				return nil, err
+			}
 			head.markLateStream(&audio.Stream)
 			description.Audio = append(description.Audio, audio)
 		}
