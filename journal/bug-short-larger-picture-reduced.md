@@ -12,7 +12,7 @@ The review sees the changed tracks.
 
 A job that decodes a frame which the samples have missed stores nothing, and starts a new version. Its full probe compares all keyframes, and all frames of codecs
 whose decoder cannot skip. Jobs of that version do not check again. In an MPEG stream, a second keyframe within 11 s must have the size: a tester (a model) flipped one bit
-in 1 GB of MPEG-2, and the first form of this fix held that title for 40 s.
+in 1 GB of MPEG-2, and the first form of this fix held that title for 40 s. The second crashed the worker if the size also changed the assumed colour matrix within a segment.
 
 **Cost.** The probe reads all of a small source below 1080p whose keyframes state their size. For a missed stretch, the title's viewers get 410 once, its segments are
 discarded, and it waits for the full probe: 40 s for 1 GB of MPEG-TS at 100 MB/s.

@@ -290,8 +290,8 @@ func TestOneDamagedSequenceHeaderStartsNoFullProbe(t *testing.T) {
 	t.Parallel()
 	for _, extension := range []string{"ts", "vob"} {
 		data := generateFile(t, extension, "-f lavfi -i testsrc2=s=160x96:d=12 -c:v mpeg2video -g 12")
-		offset := len(data)/2 + bytes.Index(data[len(data)/2:], []byte("\x00\x00\x01\xB3\x0A"))
-		data[offset+4] |= 0x40 // The width becomes 1,184.
+		offset := len(data)*6/10 + bytes.Index(data[len(data)*6/10:], []byte("\x00\x00\x01\xB3\x0A"))
+		data[offset+4] |= 0x80 // The width becomes 2,208, which also changes the assumed colour matrix.
 		_, err := probeTitle(t, data).encodeRun(t, segment.Track360p, 1, 5)
 		require.NoError(t, err, extension)
 	}

@@ -99,7 +99,7 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 	}
 	err := r.TryInputs(ctx, timeRange, attempt)
 	if frame, isLarger := errors.AsType[*largerFrameError](err); isLarger {
-		if err := r.confirmLargerFrame(ctx, frame, r.buildVideoTimeRange(r.video, r.findNextFrame(), endFrame)); err != nil {
+		if err := r.confirmLargerFrame(ctx, frame, timeRange); err != nil {
 			return err
 		}
 		r.LadderVideo = nil
