@@ -13,3 +13,8 @@ was foreign, as in an interrupted growth. The node also [exits](bug-foreign-dire
 **Cost:** After quorum loss, reads start 1 s later if the running members are no majority of `--peers`.
 
 **Test:** `TestOneOfTwoNodesExitsOnAForeignDirectoryWithoutServingIt`.
+
+**The tester's script** assumes that two stores share their URLs, so its set-up fails since each has its own [series](bug-loss-of-most-disks.md).
+Its replacement creates both stores with 97a6821 and upgrades them, with the same checks. It shows the bug on 97a6821. On ba66f2e it passed two of
+three runs; in the other, on a loaded machine, the restarted gateway was not ready in 30 s without a quorum. The scripts of
+`foreign_directory_of_two_nodes` and `larger_second_store_accepted` also pass in that form.
