@@ -13,7 +13,8 @@ reference. SubStation Alpha styles now follow combined overrides and `\r`.
 **Not changed.** MP4 timed text has no bold or italic, which loses no text. Joined WebVTT files are refused with a warning.
 
 **Regression.** A later tester (a model) found that the fix showed `{\rAlt}`, `{\ an8}` and `{\fad (1,2)}` as text. Overrides may now have spaces, signs
-and a style name. That name must start with a capital, since `{\rho}` is LaTeX. A time that ends in `,1000` no longer refuses the file: it is read as `,999`.
+and a style name. A second tester added `{\r*Default}` and other scripts. `{\reng}` and `{\alpha}` stay text, since they cannot be told from LaTeX such as `{\rho}`.
+A time that ends in `,1000` no longer refuses the file: it is read as `,999`.
 
 **Cost.** None.
 

@@ -17,8 +17,8 @@ const (
 		`|<a href=[^<>\n]*>|</a>|</?(?:font|lang)(?:[ \t.][^<>\n]*)?>|<\d+:[\d:.]+>|` + borrowedOverride
 	// borrowedOverride matches the override blocks that SubRip files borrow from SubStation Alpha, but not the LaTeX of "e^{\pi}".
 	borrowedOverride = `\{\\ *(?:(?:an?|[bisupq]|be|blur|[xy]?(?:bord|shad)|fs(?:c[xy]|p)?|fr[xyz]?|fa[xy]|fe|k[fo]?) *[-+.]*\d` +
-		`|(?:pos|move|org|fade?|i?clip|t) *\(|(?:[1-4]?[ac]|alpha)(?:&|[h#][\da-f]{2})|fn|pbo|(?-i:r[A-Z]))[^}]*\}` +
-		`|\{\\(?:[1-4]?c|r|fs|[bisu])(?:\\[^}]*)?\}`
+		`|(?:pos|move|org|fade?|i?clip|t) *\(|(?:[1-4]?[ac]|alpha)(?: ?&|[h#$][\da-f]{2})|fn|pbo|(?-i:r[^a-z}]))[^}]*\}` +
+		`|\{\\(?:[1-4]?c|r|fs|bord|shad|blur|[bisu])(?:\\[^}]*)?\}`
 )
 
 var (

@@ -105,6 +105,7 @@ func TestSubRipKeepsTextThatResemblesMarkup(t *testing.T) {
 func TestSubRipOverridesAreRemoved(t *testing.T) {
 	for _, block := range []string{
 		`{\rAlt}`, `{\ an8}`, `{\fad (1,2)}`, `{\fs 20}`, `{\fs+2}`, `{\blur.5}`, `{\cHFF00FF}`, `{\c#FF00FF}`, `{\fs}`, `{\pbo2}`,
+		`{\r原文字幕}`, `{\r*Default}`, `{\bord\an8}`, `{\3c &HFF&}`, `{\c$00FFFF}`,
 	} {
 		cues, err := ParseFile(formatCues(block+`x_{\rho} {\rm d}{\ a} {\Rightarrow} {\chi}`, 1))
 		require.NoError(t, err)
