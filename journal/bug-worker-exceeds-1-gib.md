@@ -13,7 +13,9 @@ peaked at 588 MiB.
 **Cost.** Under a limit of 1 GiB, a 1080p encode has one thread, so a cold seek is slower (not measured). Without a limit nothing
 changes.
 
-**Test.** `TestEncodesFitIntoTheMemoryLimit`. In the runs, the worker read its limit from mock cgroup files, so no kernel limit
-was enforced.
+**Test.** `TestEncodesFitIntoTheMemoryLimit`. In those runs, the worker read its limit from mock cgroup files.
+
+A later tester (a model) ran d2c572a with 1080p under real cgroup limits: no process was killed in 8 runs, with peaks of 686 MiB under 1 GiB and
+1,552 MiB under 2 GiB. At 320 MiB, below the documented minimum, both workers were killed.
 
 In another run, each ffmpeg had a real `RLIMIT_DATA` of 60 to 214 MiB. Nine claims failed as the worker's error, and all segments were right afterwards.

@@ -189,3 +189,18 @@ With 25 ms encodes, the cold must wait p99 is now 0.11 to 0.15 s, against 0.40 t
 
     scripts/measure-load.sh "scatter --peak-load 0.88 --workers 16 --fake-cost 25ms --seconds 50 --seed 8801" \
         "--workers 16 --worker-slots 1 --fake-cost 25ms --fake-segment-bytes 4096"
+
+## A storm of 15,000 viewers on one machine
+
+`up` ran 200 fake workers and 6 gateways on 32 cores, with 5 ms encodes and 4 KB segments. Six `load` processes on the same cores played the
+15,000 viewers of the storm of `trace archive --viewers 50000 --seconds 60 --storm-at 35s`, and 4% of the others. Three alternating runs:
+
+| | 97a6821 | 8792632 |
+|---|---|---|
+| Wrong bytes, second versions and panics | 0 | 0 |
+| Rebuffering | 20.6, 0.2 and 0.1% | 1.7, 9.4 and 0.3% |
+| Late waits | 36, 11 and 10% | 17, 27 and 9% |
+| p99 of the generators' lag | 6.2, 1.6 and 1.9 s | 2.0, 2.1 and 1.9 s |
+| Peak MB of a store node, scheduler, worker and gateway | 270, 392, 75, 461 | 247, 368, 79, 556 |
+
+The cores were saturated, and that lag invalidates the waits. The runs show integrity and memory, not P4.
