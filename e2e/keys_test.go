@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/keyfile"
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
@@ -169,6 +171,20 @@ func TestRekeyAddsARecipientToAManifestOfTheCurrentKey(t *testing.T) {
 	require.Contains(t, runFailingProgram(t, arguments...), "could drop")
 	runProgram(t, playheadPath, append(arguments, "-i", escrowKey, "-r", escrow)...)
 	runProgram(t, playheadPath, "seal", "-i", escrowKey, title, filepath.Join(keys, "copy.age"))
+}
+
+func TestRekeySucceedsOnlyIfTheAddedRecipientOpensTheManifest(t *testing.T) {
+	t.Parallel()
+	directory, keys := t.TempDir(), t.TempDir()
+	title, key, addedKey := filepath.Join(directory, "film.playhead"), filepath.Join(keys, "key"), filepath.Join(keys, "added")
+	generateKey := func(path string) string { return strings.TrimSpace(runProgram(t, playheadPath, "keygen", path)) }
+	runProgram(t, playheadPath, "seal", "-r", generateKey(key), "-r", generateKey(filepath.Join(keys, "escrow")), key, title)
+	var symptom error
+	if newChildCommand(t, playheadPath, "rekey", directory, "-i", key, "-r", generateKey(addedKey)).Run() == nil &&
+		newChildCommand(t, playheadPath, "seal", "-i", addedKey, title, filepath.Join(keys, "copy.age")).Run() != nil {
+		symptom = errors.New("rekey exited with 0, but the key of --recipient does not open the manifest")
+	}
+	knownbug.Expect(t, symptom)
 }
 
 func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {

@@ -3,14 +3,18 @@ package e2e
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/media/mediatest"
 )
 
@@ -88,7 +92,21 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	encoded, err := json.Marshal(titles)
 	require.NoError(t, err)
 	gatewayURL := startCluster(t, archive.getPath(""), "--identity", archive.identityFile).Gateways[0]
-	require.NoError(t, newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded)).Run())
+	var output strings.Builder
+	command := newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded))
+	command.Stdout = io.MultiWriter(t.Output(), &output)
+	command.Stderr = command.Stdout
+	require.NoError(t, command.Run())
+	for _, name := range []string{"seek_shows_neighbouring_frame", "canvas_has_limited_range"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var symptom error
+			if line := regexp.MustCompile("BUG " + name + ".*").FindString(output.String()); line != "" {
+				symptom = errors.New(line)
+			}
+			knownbug.Report(t, symptom)
+		})
+	}
 
 	for userAgent, expectedTrack := range map[string]string{
 		"AppleWebKit/537.36 Chrome/156.0 Safari/537.36": "original",

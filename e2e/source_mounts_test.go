@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -183,6 +184,34 @@ func TestDeletionShowsWhileTheStoreCannotCommit(t *testing.T) {
 	waitForNotFound(t, cluster.Gateways[0]+path)
 }
 
+func TestDeletionShowsForAReplacedVersionWhileTheStoreCannotCommit(t *testing.T) {
+	t.Parallel()
+	const id = "first~2Ffilm.mp4"
+	n := newMountNamespace(t)
+	replacedPath := n.playTitlesOfTwoDisks()[0]
+	n.runScript("ffmpeg -nostdin -y -v error -i film.mp4 -t 2 first/film.mp4")
+	n.restartCluster()
+	cluster := n.cluster
+	waitForTrackEntries(t, cluster, cluster.Gateways[0], id, segment.TrackReplacements, 1)
+	// A later commit makes the nodes sync a commit index that covers the marker.
+	n.runScript("cp film.mp4 archive")
+	n.requireStatuses([]string{"/v1/titles/film.mp4"}, http.StatusOK, "added")
+	restartWithoutQuorum(t, cluster, func() { n.runScript("rm first/film.mp4; umount -l archive/second") })
+
+	var status int
+	for deadline := time.Now().Add(2 * statusRefreshTime); time.Now().Before(deadline); time.Sleep(serverPollInterval) {
+		if response, err := http.Head(cluster.Gateways[0] + replacedPath); err == nil && response.Body.Close() == nil {
+			status = response.StatusCode
+		}
+	}
+	var symptom error
+	if status == http.StatusOK {
+		symptom = fmt.Errorf("HEAD %s has status 200 after %s, expected 404", replacedPath, 2*statusRefreshTime)
+	}
+	t.Logf("the last status is %d", status)
+	knownbug.Report(t, symptom)
+}
+
 // playTitlesOfTwoDisks returns the paths of a ready segment of archive/first/film.mp4, and of one of archive/second/film.mp4.
 func (n *mountNamespace) playTitlesOfTwoDisks(upArguments ...string) (paths []string) {
 	n.runScript(`for name in first second; do
@@ -201,20 +230,25 @@ func (n *mountNamespace) playTitlesOfTwoDisks(upArguments ...string) (paths []st
 
 // waitForMountRecords requests title id until the store has recordCount records of its mounts.
 func (n *mountNamespace) waitForMountRecords(gatewayURL, id string, recordCount int) {
+	waitForTrackEntries(n.T, n.cluster, gatewayURL, id, segment.TrackMounts, recordCount)
+}
+
+// waitForTrackEntries requests title id until the store has minCount entries in track.
+func waitForTrackEntries(t *testing.T, cluster *localcluster.Cluster, gatewayURL, id string, track segment.Track, minCount int) {
 	config := storeclient.Config{Logger: slog.New(slog.DiscardHandler)}
 	for _, name := range storeNames {
-		node, err := n.cluster.FindNode(name)
-		require.NoError(n, err)
+		node, err := cluster.FindNode(name)
+		require.NoError(t, err)
 		config.Addresses = append(config.Addresses, node.Address)
 	}
 	store, err := storeclient.New(config)
-	require.NoError(n, err)
+	require.NoError(t, err)
 	defer store.Close()
-	require.Eventually(n, func() bool {
-		sendRequest(n, http.MethodGet, gatewayURL+"/v1/titles/"+id, nil)
-		entries, _ := store.ListEntries(n.Context(), id)
-		entries = slices.DeleteFunc(entries, func(entry model.Entry) bool { return entry.Key.Track != segment.TrackMounts })
-		return len(entries) >= recordCount
+	require.Eventually(t, func() bool {
+		sendRequest(t, http.MethodGet, gatewayURL+"/v1/titles/"+id, nil)
+		entries, _ := store.ListEntries(t.Context(), id)
+		entries = slices.DeleteFunc(entries, func(entry model.Entry) bool { return entry.Key.Track != track })
+		return len(entries) >= minCount
 	}, startTimeout, serverPollInterval)
 }
 

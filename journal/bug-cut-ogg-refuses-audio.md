@@ -10,3 +10,6 @@ The first second plays audio from before the cut, as a sequential decode does.
 **Cost.** None.
 
 **Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`.
+
+**Open.** A tester (a model) of the fix found that second 0.5 plays second 2.53 of the uncut file, instead of 4.8. The likely cause is that packets with negative
+granule positions play from time 0. No fix was attempted. `TestCutOggPlaysNoAudioFromBeforeTheCut` is expected to fail.

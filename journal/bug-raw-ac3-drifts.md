@@ -12,3 +12,6 @@ sample rate. In a file with both rates, parts can still drift by 0.02%.
 **Cost.** One more run of ffprobe for such a file.
 
 **Test.** `TestRawAC3At44100HzDoesNotDrift`, `TestRawAC3ThatOnlyStartsAt44100HzIsNotScaled`.
+
+**Open.** One ratio cannot correct a file with both rates. A fix needs the position of each change, and so a read of the whole source. It was not attempted.
+`TestRawAC3WithTwoSampleRatesDoesNotDrift` is expected to fail.

@@ -9,3 +9,7 @@
   `--identity` has all its recipients.
 - **Cost:** more key agreements for each manifest; not measured. age headers do not name their recipients, so a manifest with as many other ones is still skipped. Single age files are never rewritten.
 - **Test:** `TestRekeyAddsARecipientToAManifestOfTheCurrentKey` in e2e.
+- **Open:** `rekey -r NEW` exits with 0 and skips a manifest under the new key that has one other, unknown recipient. Without that secret key, the header
+  looks like the result of the same command. A refusal would break a repeated `rekey -r ESCROW`, and a rewrite would drop the unknown recipient.
+  A fix needs a record of the recipients, which changes the format; it was not attempted. With that key in both `--identity` and `--recipient`, NEW is added.
+  `TestRekeySucceedsOnlyIfTheAddedRecipientOpensTheManifest` in e2e is expected to fail.

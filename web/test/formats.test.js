@@ -55,7 +55,7 @@ function describeVideo(video) {
 }
 
 /**
- * Seeks to a frame, and checks its picture.
+ * Seeks to a frame, and checks its picture. It prints the symptoms of known bugs for the Go test.
  * @param {Page} page
  * @param {(typeof titles)[number]} title
  * @param {number} number
@@ -63,9 +63,16 @@ function describeVideo(video) {
  */
 async function checkFrame(page, title, number, checksColor) {
   await seekVideo(page, (number + 0.5) / title.FrameRate);
-  await waitForState(page, `frame ${number} with the aspect ratio ${title.AspectRatio} and the colour ${EXPECTED_COLOR}`, (state) =>
+  const shown = await waitForState(page, `frame ${number} with the aspect ratio ${title.AspectRatio} and the colour ${EXPECTED_COLOR}`, (state) =>
     state.isReady && Math.abs(state.number - number) <= title.MaxSeekError && Math.abs(state.aspectRatio / title.AspectRatio - 1) < 0.01 &&
-    (!checksColor || state.color.every((value, channel) => Math.abs(value - EXPECTED_COLOR[channel]) <= MAX_COLOR_ERROR)));
+    (!checksColor || isExpectedColor(state.color)));
+  if (shown.number !== number) console.log(`BUG seek_shows_neighbouring_frame: ${title.Name} shows frame ${shown.number}, expected ${number}`);
+  if (!isExpectedColor(shown.color)) console.log(`BUG canvas_has_limited_range: ${title.Name} has the colour ${shown.color}, expected ${EXPECTED_COLOR}`);
+}
+
+/** @param {number[]} color */
+function isExpectedColor(color) {
+  return color.every((value, channel) => Math.abs(value - EXPECTED_COLOR[channel]) <= MAX_COLOR_ERROR);
 }
 
 describe("formats of originals", { concurrency: 4 }, () => {

@@ -132,3 +132,23 @@ func TestAVIWithZerosInItsIndexKeepsItsTimes(t *testing.T) {
 	number := decodeFrameNumbers(t, probeTitle(t, data).encodeWithInit(t, segment.Track360p, 2))[0]
 	expectSymptom(t, number != 100, "segment 2 starts with frame %d, expected 100", number)
 }
+
+func TestCutOggPlaysNoAudioFromBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	// The tone ends 0.8 s before the cut.
+	whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=16 -f lavfi -i sine=d=3.5,apad=whole_dur=16 -g 64")
+	title := probeTitle(t, generateFile(t, "ogv", "-ss 4.3 -i %s -c copy", writeTemporaryFile(t, "whole.ogv", whole)))
+	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 0)))
+	expectSymptom(t, peak > 0.05, "segment 0 has a peak of %.2f, expected silence", peak)
+}
+
+func TestRawAC3WithTwoSampleRatesDoesNotDrift(t *testing.T) {
+	t.Parallel()
+	// Each part has 250 frames of 1,536 samples.
+	const options, partCount, partSamples = "-f lavfi -i sine=r=%d -frames:a 250 -b:a 32k", 100, 250 * 1536.0
+	data := slices.Concat(bytes.Repeat(generateFile(t, "ac3", options, 48000), partCount),
+		bytes.Repeat(generateFile(t, "ac3", options, 44100), partCount))
+	seconds, expected := probeTitle(t, data).Manifest.Duration.Seconds(), partCount*(partSamples/48000+partSamples/44100)
+	require.InDelta(t, expected, seconds, 1)
+	expectSymptom(t, seconds < expected-0.1, "the title lasts %.2f s, expected %.2f s", seconds, expected)
+}
