@@ -7,6 +7,9 @@ keeps the signal pending, and no other thread is woken. The goroutine dumps show
 
 **Fix.** The main goroutine is locked to the main thread, in every role. The worker then exited within 0.2 s in 10 of 10 runs.
 
+**Regression.** The command still ran on that goroutine, and `playhead size` crashed: Go forbids resuming a locked goroutine's `iter.Pull` from
+another one. `TestSizeReportsOriginalsReasonsAndBothModes` found it. Commands now run on their own goroutine.
+
 **Cost.** One more thread.
 
 **Test.** `TestOnlyTheMainGoroutineRunsOnTheMainThread`.

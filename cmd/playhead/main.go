@@ -24,5 +24,7 @@ func main() {
 	cli.AddCommandGroup(root, "Encrypt titles and control access:",
 		newKeygenCommand(), newSealCommand(), newManifestCommand(), newOnboardCommand(), newRekeyCommand(),
 		newTokenCommand(), newCertsCommand())
-	os.Exit(cli.Execute(root))
+	// The main goroutine is locked to its thread, so an iter.Pull that it creates would crash in any other goroutine.
+	go func() { os.Exit(cli.Execute(root)) }()
+	select {}
 }
