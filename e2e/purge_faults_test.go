@@ -187,8 +187,12 @@ var auditCases = map[string]auditCase{
 				hiddenPaths[path] = filepath.Join(c.DataDirectory, name, filepath.Base(path))
 				require.NoError(c.t, errors.Join(os.Rename(path, hiddenPaths[path]), os.Symlink(path, path)))
 			}
-			c.startNode(name)
 		}
+		// Neither starts while the other has its shards, or it would repair its own from them.
+		first, err := c.StartNode(storeNames[0])
+		require.NoError(c.t, err)
+		c.startNode(storeNames[1])
+		waitUntilNodeIsReady(c.t, first)
 		return func() {
 			for path, hiddenPath := range hiddenPaths {
 				require.NoError(c.t, os.Rename(hiddenPath, path))
