@@ -204,3 +204,14 @@ With 25 ms encodes, the cold must wait p99 is now 0.11 to 0.15 s, against 0.40 t
 | Peak MB of a store node, scheduler, worker and gateway | 270, 392, 75, 461 | 247, 368, 79, 556 |
 
 The cores were saturated, and that lag invalidates the waits. The runs show integrity and memory, not P4.
+
+## The cost of the fixes since 97a6821 on the main path
+
+Alternating runs on 32 idle cores. A third pair of the second comparison timed out, and that comparison has no valid figure for cached segments.
+
+| | 97a6821 | 58abd44 | 97a6821 | 70ad514 |
+|---|---|---|---|---|
+| `BenchmarkColdSeek`, median ms | 612, 528, 246 | 306, 265, 226 | 263, 227 | 289, 226 |
+| Coded publishes of 32 KB a second | 11,964, 14,810 | 12,629, 14,531 | 13,718, 14,558 | 13,304, 12,554 |
+| The same of 750 KB | 996, 1,221 | 1,260, 1,100 | 1,205, 1,192 | 1,226, 1,154 |
+| Cached 4 KB segments a second | 53,218, 61,530, 76,046 | 54,128, 57,667, 62,064 | | |
