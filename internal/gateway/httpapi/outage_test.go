@@ -73,6 +73,30 @@ func TestSourceOutageServesTheVersionThatSurvivedTheEndOfItsSeries(t *testing.T)
 	})
 }
 
+func TestRequestForASurvivingURLDoesNotMarkItsVersionAsReplaced(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h = h.playRevision("second")
+		title := decodeResponse[client.Title](h, h.sendGet(filmURL))
+		h = h.restartGateway()
+		h.store.onEvent(model.Event{Kind: model.EventSeries, Series: 1})
+		h.sendGet(title.Renditions[0].InitURL)
+		h = h.restartGateway()
+		h.store.onEvent(model.Event{Kind: model.EventSeries, Series: 1})
+		h.startSourceOutage(h)
+		require.Equal(h, title.Version, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+	})
+}
+
+func TestIdleGatewayServesNoReplacedVersionOfAnEndedSeries(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h = h.playRevision("second")
+		h.startSourceOutage(h.playRevision("third"))
+		h.store.onEvent(model.Event{Kind: model.EventSeries, Series: 1})
+		expected := segment.NewTitleRef(filmID, "third", profile, 0).Version.String()
+		require.Equal(h, expected, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+	})
+}
+
 func TestGatewayThatStartsInASourceOutageRefusesEveryVersionOfADeletedTitle(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.publishSegment(0)

@@ -73,6 +73,13 @@ func (r *Resolver) auditTitle(ctx context.Context, id string, status *observatio
 	if !isProbed || isMarked(title, segment.TrackDeletions) || isMarked(title, segment.TrackReplacements) {
 		status.value.isUnrecorded.Store(true)
 	}
+	if !isProbed {
+		if err := r.markerUpdates.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		current = r.findSurvivingVersion(ctx, current)
+		r.markerUpdates.Release(1)
+	}
 	return r.updateMarkers(ctx, id, &current.TitleVersion, status)
 }
 

@@ -26,6 +26,7 @@ func (r *Resolver) needsStoredStatus(ctx context.Context, status *observation[so
 	if err != nil {
 		return false // The caller fails in the same way.
 	}
+	title = r.findSurvivingVersion(ctx, title)
 	isReplaced, _ := r.readMarker(ctx, title.ID, title.TitleVersion, segment.TrackReplacements)
 	return isReplaced
 }
