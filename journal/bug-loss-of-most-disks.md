@@ -23,6 +23,7 @@ every such version within seconds of its first play, which stops a stock player.
 
 **Cost.** After such a loss every title is encoded again on demand, also if the survivor was current or the title is in the cold tier. The store's
 format is 7. The chaos checker no longer excuses a second version after this fault, and accepts 410 for missing segments of earlier versions.
+A tester (a model) judged one gap to remain: that list is read after the repair, so a version that was issued during it is exempt from P4 and the check of 410.
 
 **Tests.** `TestLossOfMostDisksGivesNoURLASecondVersion` in e2e, `TestAcceptedLossEndsTheSeries`,
 `TestSourceOutageServesTheVersionThatSurvivedTheEndOfItsSeries`.
