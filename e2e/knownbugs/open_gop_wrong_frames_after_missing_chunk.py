@@ -9,7 +9,7 @@ from source_support import IS_CONTROL, Cluster, run_playhead, run_reproduction
 def count_wrong_frames(cluster, index):
     try:
         track = harness.Cluster(cluster.url).list_tracks("film.playhead", "VIDEO")[0]
-        frames = track.decode_segment(index, harness.decode_frame_numbers)
+        frames = track.decode_frame_numbers(index)
     except harness.SetupError as error:
         if "answered 422" not in str(error) and "answered 410" not in str(error):
             raise
