@@ -20,7 +20,7 @@ All runs had three cores of a busy machine, so the tester's case was scaled: a g
 | Only the queue for recent sessions, with either threshold for suspension | 0, 299, 0, 276, 76 | 2.6 to 6.2 |
 | **With the order of connections** | 0, 0 | 1.0, 2.2 |
 
-**Not confirmed at full size.** On four cores, which the gateway shared with the load generators, the tester's case stalled 16 and 794 of the 800
+**At full size,** the tester's case passed once on 70ad514, on 32 partly busy cores: none of the 800 stalled. On four cores, which the gateway shared with the load generators, the tester's case stalled 16 and 794 of the 800
 earlier viewers, and 283 and 799 after [the next change](bug-saturated-gateway-rebuffers.md). In traces, those 800 alone saturated the gateway
 while they arrived, so they counted as part of the surge. With 300 earlier viewers and the same 18,000 stock players, none stalled in either version.
 
