@@ -6,6 +6,6 @@
 
 **Fix.** If the program map lists video that the start of the source lacks, the probe reads up to its first packet, for at most 1 GiB. The review sees the new stream.
 
-**Cost.** That read, also for a listed stream that has no packets. Not measured.
+**Cost.** That read, also for a listed stream that has no packets. See bug-listed-video-without-packets-delays-title.md.
 
 **Test.** `TestSlidesInOneShortRangeOfALargeTransportStreamGetATrack`.

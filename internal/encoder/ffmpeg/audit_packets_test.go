@@ -113,6 +113,20 @@ func TestProbeFindsAChangeAfterAMissingChunk(t *testing.T) {
 	require.Len(t, data.Description.Video.InheritedSets, 1)
 }
 
+func TestPacketScanFindsSetsBetweenKeyframesAfterADamagedChunk(t *testing.T) {
+	t.Parallel()
+	splice := mediatest.Splice{
+		Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: 120, Start: 80, End: 120,
+		RepeatCount: 1, HasEarlySets: true, FillerBytes: 7 << 20,
+	}
+	title := newTestTitle(t, splice.Generate(t, "film.mp4"))
+	title.file.faultMargin = 100 << 10
+	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is damaged")))
+	data, err := decodeTitleData(probeWithCopies(t, title).Manifest)
+	require.NoError(t, err)
+	require.Len(t, data.Description.Video.InheritedSets, 1)
+}
+
 func TestProbeReadsTheKeyframeAtAChangeOfBitrate(t *testing.T) {
 	t.Parallel()
 	const gopCount, start = 5 * headBatchSize, 4 * headBatchSize

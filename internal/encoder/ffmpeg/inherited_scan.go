@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -42,7 +43,7 @@ const (
 
 var errScanTimeout = errors.New("the scan of the keyframes would exceed its timeout")
 
-// summarizeSamples returns the packets of excerpt that are not damaged. It reads prefixBytes of each, if those reach a slice.
+// summarizeSamples returns the packets of excerpt up to a damaged one. It reads prefixBytes of each, if those reach a slice.
 func (s *parameterSearch) summarizeSamples(excerpt *container.Excerpt, prefixBytes int64) ([]inheritance.Packet, error) {
 	var packets []inheritance.Packet
 	for index, sample := range excerpt.Samples {
@@ -58,6 +59,27 @@ func (s *parameterSearch) summarizeSamples(excerpt *container.Excerpt, prefixByt
 		packets = append(packets, packet)
 	}
 	return packets, nil
+}
+
+// summarizeIntactSamples reads whole packets, and resumes after each run of damaged samples.
+func (s *parameterSearch) summarizeIntactSamples(excerpt container.Excerpt) (packets []inheritance.Packet, _ error) {
+	for {
+		next, err := s.summarizeSamples(&excerpt, math.MaxInt64)
+		if packets = append(packets, next...); err != nil || len(next) == len(excerpt.Samples) {
+			return packets, err
+		}
+		remaining := excerpt.Samples[len(next)+1:]
+		isPastDamage := func(index int) bool {
+			_, err := excerpt.ReadPayload(s.reader, remaining[index])
+			return err == nil || !isDamage(err) // summarizeSamples repeats the read, and returns any other error.
+		}
+		// Each failed read can load a whole chunk, so the search is exponential.
+		limit := 1
+		for limit < len(remaining) && !isPastDamage(limit) {
+			limit *= 2
+		}
+		excerpt.Samples = remaining[sort.Search(min(limit, len(remaining)), isPastDamage):]
+	}
 }
 
 // ignoreDamage leaves damage to the encodes of the segments that need those packets.
@@ -78,7 +100,7 @@ func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []in
 			search := s.withReader(container.NewReader(s.openSource()))
 			excerpt, err := search.findExcerpt(bounds[index], bounds[index+1])
 			if err == nil {
-				ranges[index], err = search.summarizeSamples(excerpt, math.MaxInt64)
+				ranges[index], err = search.summarizeIntactSamples(*excerpt)
 			}
 			return ignoreDamage(err)
 		})

@@ -152,3 +152,15 @@ func TestRawAC3WithTwoSampleRatesDoesNotDrift(t *testing.T) {
 	require.InDelta(t, expected, seconds, 1)
 	expectSymptom(t, seconds < expected-0.1, "the title lasts %.2f s, expected %.2f s", seconds, expected)
 }
+
+func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {
+	t.Parallel()
+	data := generateFile(t, "ts",
+		"-f lavfi -i color=s=64x48:d=1 -f lavfi -i sine=d=200 -c:v libx264 -bsf:v noise=dropamount=1 -b:a 64k")
+	title := newTestTitle(t, padTransportStream(data, 0x101, 200<<20))
+	_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+	require.NoError(t, err)
+	readBytes := title.file.readBytes.Load()
+	// The other reads of the probe take 1.2 times the size.
+	expectSymptom(t, readBytes >= title.file.Size()*3/2, "the probe reads %d bytes of a source of %d", readBytes, title.file.Size())
+}
