@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/keyfile"
-	"github.com/dimora/playhead/internal/knownbug"
 )
 
 func TestKeysRotateAndWrongKeysStopTheNode(t *testing.T) {
@@ -168,23 +166,29 @@ func TestRekeyAddsARecipientToAManifestOfTheCurrentKey(t *testing.T) {
 	for _, name := range []string{"second", "third"} {
 		arguments = append(arguments, "-r", strings.TrimSpace(runProgram(t, playheadPath, "keygen", filepath.Join(keys, name))))
 	}
-	require.Contains(t, runFailingProgram(t, arguments...), "could drop")
-	runProgram(t, playheadPath, append(arguments, "-i", escrowKey, "-r", escrow)...)
-	runProgram(t, playheadPath, "seal", "-i", escrowKey, title, filepath.Join(keys, "copy.age"))
+	runProgram(t, playheadPath, arguments...)
+	for _, name := range []string{"key", "escrow", "second", "third"} {
+		runProgram(t, playheadPath, "seal", "-i", filepath.Join(keys, name), title, filepath.Join(keys, name+".age"))
+	}
 }
 
 func TestRekeySucceedsOnlyIfTheAddedRecipientOpensTheManifest(t *testing.T) {
 	t.Parallel()
 	directory, keys := t.TempDir(), t.TempDir()
-	title, key, addedKey := filepath.Join(directory, "film.playhead"), filepath.Join(keys, "key"), filepath.Join(keys, "added")
-	generateKey := func(path string) string { return strings.TrimSpace(runProgram(t, playheadPath, "keygen", path)) }
-	runProgram(t, playheadPath, "seal", "-r", generateKey(key), "-r", generateKey(filepath.Join(keys, "escrow")), key, title)
-	var symptom error
-	if newChildCommand(t, playheadPath, "rekey", directory, "-i", key, "-r", generateKey(addedKey)).Run() == nil &&
-		newChildCommand(t, playheadPath, "seal", "-i", addedKey, title, filepath.Join(keys, "copy.age")).Run() != nil {
-		symptom = errors.New("rekey exited with 0, but the key of --recipient does not open the manifest")
+	title, key := filepath.Join(directory, "film.playhead"), filepath.Join(keys, "key")
+	generateKey := func(name string) string {
+		return strings.TrimSpace(runProgram(t, playheadPath, "keygen", filepath.Join(keys, name)))
 	}
-	knownbug.Expect(t, symptom)
+	escrow, added := generateKey("escrow"), generateKey("added")
+	runProgram(t, playheadPath, "seal", "-r", generateKey("key"), "-r", escrow, key, title)
+	runProgram(t, playheadPath, "rekey", directory, "-i", key, "-r", added)
+	for _, name := range []string{"key", "escrow", "added"} {
+		runProgram(t, playheadPath, "seal", "-i", filepath.Join(keys, name), title, filepath.Join(keys, name+".age"))
+	}
+	generateKey("new")
+	arguments := []string{"rekey", directory, "-i", filepath.Join(keys, "new"), "-i", key, "-r", added}
+	require.Contains(t, runFailingProgram(t, arguments...), "2 keys that --identity lacks")
+	runProgram(t, playheadPath, append(arguments, "-r", escrow)...)
 }
 
 func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {

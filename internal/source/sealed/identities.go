@@ -25,8 +25,10 @@ type Identity struct {
 }
 
 // GetID returns a public fingerprint of the identity.
-func (i Identity) GetID() string {
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, i.Recipient)))
+func (i Identity) GetID() string { return computeRecipientID(i.Recipient) }
+
+func computeRecipientID(recipient age.Recipient) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, recipient)))
 }
 
 // ContainsRecipient reports whether one of recipients has the public key of recipient.

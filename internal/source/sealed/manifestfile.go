@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"regexp"
 
+	"filippo.io/age"
+
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
@@ -60,6 +62,10 @@ func readManifestHead(ctx context.Context, store objectstore.Store, name string,
 		}
 	}
 	return file, err
+}
+
+func (f ManifestFile) newRevisionStanza() *age.Stanza {
+	return &age.Stanza{Type: revisionStanzaType, Args: []string{url.QueryEscape(f.Object.Revision)}}
 }
 
 // decrypt returns the JSON text of the manifest, and the identity that opened it.

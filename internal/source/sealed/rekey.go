@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
 	"slices"
 
 	"filippo.io/age"
@@ -43,9 +42,6 @@ type Rekeyer struct {
 // ErrNeedsReseal means that an age file that no manifest lists opens only with a retired key.
 var ErrNeedsReseal = errors.New("it is not a manifest, and only an old key opens it")
 
-var errUnknownRecipient = errors.New("adding a recipient could drop one that --identity lacks: " +
-	"pass that key with both --identity and --recipient, or leave out the new --recipient")
-
 // listIdentities returns the retired identities first, so that a manifest is opened by one of them if possible.
 func (r Rekeyer) listIdentities() (identities []Identity) {
 	for _, identity := range append([]Identity{r.Current}, r.OtherIdentities...) {
@@ -69,20 +65,24 @@ func (r Rekeyer) rekeyManifest(
 			return nil, false, err
 		}
 		text, identity, err := file.decrypt(ctx, identities)
-		if err != nil || identity.GetID() == r.Current.GetID() && !writer.addsRecipient(file.stored, identities) {
+		if err != nil {
 			return text, false, err
 		}
-		if _, foreignCount := countStanzas(file.stored, identities); foreignCount > 0 && identity.GetID() == r.Current.GetID() {
-			return text, false, errUnknownRecipient
+		if identity.GetID() == r.Current.GetID() {
+			added := writer.listUnconfirmedRecipients(file.stored, identities)
+			if len(added) == 0 {
+				return text, false, nil
+			}
+			err = writer.addRecipients(ctx, file, identity, added)
+		} else {
+			if r.OnOtherIdentity != nil {
+				r.OnOtherIdentity()
+			}
+			if err := writer.checkRecipients(file.stored, identities); err != nil {
+				return text, false, err
+			}
+			err = writer.writeManifestText(ctx, file.StoredObject, text, file.newRevisionStanza())
 		}
-		if r.OnOtherIdentity != nil && identity.GetID() != r.Current.GetID() {
-			r.OnOtherIdentity()
-		}
-		if err := writer.checkRecipients(file.stored, identities); err != nil {
-			return text, false, err
-		}
-		stanza := &age.Stanza{Type: revisionStanzaType, Args: []string{url.QueryEscape(file.Object.Revision)}}
-		err = writer.writeManifestText(ctx, file.StoredObject, text, stanza)
 		if !errors.Is(err, objectstore.ErrChanged) || attemptCount == maxRekeyAttempts {
 			return text, err == nil, err
 		}

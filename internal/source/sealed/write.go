@@ -131,6 +131,12 @@ func (w Writer) WriteManifest(ctx context.Context, replaced objectstore.Object, 
 func (w Writer) writeManifestText(
 	ctx context.Context, replaced objectstore.Object, text []byte, leadingStanzas ...*age.Stanza,
 ) error {
+	if len(w.Recipients) > 1 {
+		w.Recipients = slices.Clone(w.Recipients)
+		for index, recipient := range w.Recipients {
+			w.Recipients[index] = &recipientWrapper{Recipient: recipient, leadingStanzas: []*age.Stanza{newRecipientStanza(recipient)}}
+		}
+	}
 	stored, _, err := w.encrypt(text, leadingStanzas...)
 	if err != nil {
 		return err
@@ -140,22 +146,20 @@ func (w Writer) writeManifestText(
 
 // replaceObject succeeds if S3 has stored the age file although its response was lost. The header is unique.
 func (w Writer) replaceObject(ctx context.Context, replaced objectstore.Object, ciphertext io.Reader) error {
-	head := headRecorder(make([]byte, 0, HeadBytes))
-	err := w.Store.Replace(ctx, replaced, io.TeeReader(ciphertext, &head))
-	if err != nil && len(head) > 0 && w.Store.IsRemote() {
-		if _, stored, _ := w.Store.ReadHead(context.WithoutCancel(ctx), replaced.Name, HeadBytes); bytes.Equal(stored, head) {
+	head, err := io.ReadAll(io.LimitReader(ciphertext, maxHeaderBytes))
+	if err != nil {
+		return err
+	}
+	if header, err := age.ExtractHeader(bytes.NewReader(head)); err != nil || len(header)+ageNonceBytes > len(head) {
+		return fmt.Errorf("too many recipients: the age header exceeds %d bytes, the limit of readers", maxHeaderBytes)
+	}
+	err = w.Store.Replace(ctx, replaced, io.MultiReader(bytes.NewReader(head), ciphertext))
+	if err != nil && w.Store.IsRemote() {
+		if _, stored, _ := w.Store.ReadHead(context.WithoutCancel(ctx), replaced.Name, maxHeaderBytes); bytes.Equal(stored, head) {
 			return nil
 		}
 	}
 	return err
-}
-
-// headRecorder keeps the first bytes that are written, up to its capacity.
-type headRecorder []byte
-
-func (h *headRecorder) Write(data []byte) (int, error) {
-	*h = append(*h, data[:min(len(data), cap(*h)-len(*h))]...)
-	return len(data), nil
 }
 
 func (w Writer) encrypt(plaintext []byte, leadingStanzas ...*age.Stanza) (stored, fileKey []byte, _ error) {
