@@ -57,8 +57,8 @@ type Client struct {
 	mutex sync.Mutex
 	// responseDelay is the time by which first responses exceed the heartbeat interval, in nanoseconds.
 	responseDelay average.Moving
-	// peakLoadTimes holds a decaying maximum of the durations of successful calls of Load, by the hash of the owner's address.
-	peakLoadTimes [64]time.Duration
+	// loadTimes is indexed by the hash of the owner's address.
+	loadTimes [64]loadTimeEstimator
 }
 
 // NewClient returns a client without peers. metrics may be nil.

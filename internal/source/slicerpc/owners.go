@@ -15,10 +15,12 @@ const (
 	// maxOwnerCount is the number of owners that are asked before a worker reads a slice by itself.
 	maxOwnerCount = 2
 	// The next owner is asked after hedgeSilenceRatio times Client.SilenceTimeout, and at least hedgeLoadRatio
-	// times the median of Client.peakLoadTimes. So an archive that is slow for all workers gets few further requests.
+	// times the median peak of Client.loadTimes. So an archive that is slow for all workers gets few further requests.
 	hedgeSilenceRatio, hedgeLoadRatio = 2, 2
 	// Each load lowers the peak of its owner by 1/peakDecaySpan.
 	peakDecaySpan = 8
+	// peakLifetime bounds the time for which an outage of the archive delays hedges after its end.
+	peakLifetime = 8 * time.Second
 	// ownerExclusionTime is the time for which a stalled owner is not asked, unless it answers its pending request.
 	ownerExclusionTime = 30 * time.Second
 	// loadTimeout exceeds all attempts of an owner to read a slice.
@@ -29,6 +31,33 @@ type loadResult struct {
 	address  string
 	response []byte
 	err      error
+}
+
+// loadTimeEstimator tracks the durations of one owner's successful loads.
+type loadTimeEstimator struct {
+	peak, latest            time.Duration
+	peakTime, latestEndTime time.Time
+	// baseline replaces an expired peak. It rises only if two loads that do not overlap are slow, which one outage cannot cause.
+	baseline time.Duration
+}
+
+func (e *loadTimeEstimator) recordLoad(elapsed time.Duration) {
+	now := time.Now()
+	if now.Sub(e.latestEndTime) >= elapsed {
+		e.baseline = e.latest
+	}
+	e.baseline, e.latest, e.latestEndTime = min(e.baseline, elapsed), elapsed, now
+	if e.peak -= e.peak / peakDecaySpan; elapsed >= e.peak || now.Sub(e.peakTime) > peakLifetime {
+		e.peak, e.peakTime = elapsed, now
+	}
+}
+
+// getPeak returns 0 if the owner has served no load.
+func (e *loadTimeEstimator) getPeak() time.Duration {
+	if e.peak > 0 && time.Since(e.peakTime) > peakLifetime {
+		return max(e.baseline, time.Nanosecond)
+	}
+	return e.peak
 }
 
 // AskOwner implements sealed.Peers. An owner that cannot reach the archive still sends heartbeats, so a slow one gets a hedge.
@@ -90,8 +119,7 @@ func (c *Client) requestLoad(ctx context.Context, address string, request []byte
 func (c *Client) recordLoadTime(address string, elapsed time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	peak := &c.peakLoadTimes[segment.HashTitle(address)%uint64(len(c.peakLoadTimes))]
-	*peak = max(elapsed, *peak-*peak/peakDecaySpan)
+	c.loadTimes[segment.HashTitle(address)%uint64(len(c.loadTimes))].recordLoad(elapsed)
 }
 
 func (c *Client) computeHedgeDelay(ctx context.Context) time.Duration {
@@ -101,7 +129,12 @@ func (c *Client) computeHedgeDelay(ctx context.Context) time.Duration {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	peaks := slices.DeleteFunc(slices.Clone(c.peakLoadTimes[:]), func(peak time.Duration) bool { return peak == 0 })
+	var peaks []time.Duration
+	for index := range c.loadTimes {
+		if peak := c.loadTimes[index].getPeak(); peak > 0 {
+			peaks = append(peaks, peak)
+		}
+	}
 	if slices.Sort(peaks); len(peaks) == 0 {
 		return minDelay
 	}

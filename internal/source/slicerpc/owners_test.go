@@ -2,9 +2,11 @@ package slicerpc
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +79,36 @@ func TestHedgeDelayFollowsTheSpeedOfTheArchive(t *testing.T) {
 	require.Less(t, client.computeHedgeDelay(t.Context()), time.Second)
 	client.recordLoadTime("healthy", 2*time.Second)
 	require.Equal(t, 4*time.Second, client.computeHedgeDelay(t.Context()))
+}
+
+func TestHedgeDelayRecoversAfterAnArchiveOutage(t *testing.T) {
+	const ownerCount, normalLoadTime, outageDuration = 8, 30 * time.Millisecond, 8 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{SilenceTimeout: 200 * time.Millisecond}
+		recordLoads := func(elapsed time.Duration) {
+			time.Sleep(elapsed)
+			for index := range 3 * ownerCount {
+				client.recordLoadTime(fmt.Sprint("worker-", index%ownerCount), elapsed)
+			}
+		}
+		recordLoads(normalLoadTime)
+		expected := client.computeHedgeDelay(t.Context())
+		recordLoads(outageDuration)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, expected, client.computeHedgeDelay(t.Context()))
+		recordLoads(normalLoadTime)
+		require.Equal(t, expected, client.computeHedgeDelay(t.Context()))
+	})
+}
+
+func TestHedgeDelayStaysLongForRareLoadsFromASlowArchive(t *testing.T) {
+	const loadTime = 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{SilenceTimeout: 200 * time.Millisecond}
+		for range 2 {
+			client.recordLoadTime("worker", loadTime)
+			time.Sleep(time.Minute)
+		}
+		require.Greater(t, client.computeHedgeDelay(t.Context()), loadTime)
+	})
 }
