@@ -23,7 +23,7 @@ func (f *contentFlags) runDuringKeyCheck(
 	group.Go(func() error {
 		err := f.checkSegmentKeys(ctx, store)
 		if err == nil && f.segmentKeys != nil {
-			go keycheck.WatchLostKeys(ctx, store, reportLostKeys)
+			go keycheck.WatchLostKeys(ctx, store, f.segmentKeys, reportLostKeys)
 		}
 		return err
 	})

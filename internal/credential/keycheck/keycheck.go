@@ -106,6 +106,11 @@ func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys
 				}
 			}
 		}
+		if keys != nil {
+			if err := restoreLostKeys(ctx, store, keys); err != nil {
+				return err
+			}
+		}
 	}
 }
 

@@ -147,19 +147,24 @@ func TestLostKeyIsReportedUnlessItsSegmentsWerePurged(t *testing.T) {
 	require.NoError(t, err)
 	newKeys, err := keyring.Load(writeKeyFile(t, newKey, "lost "+oldKeys.GetActiveID()))
 	require.NoError(t, err)
+	allKeys, err := keyring.Load(writeKeyFile(t, newKey, oldKey))
+	require.NoError(t, err)
 	for steps, expectedCount := range map[string]int{
 		"use lose": 1, "use purge lose": 0, "use lose purge": 0, "use lose purge lose": 0, "use purge use lose": 1,
+		"use purge lose restore": 1, "use lose find": 0,
 	} {
 		store := &memoryStore{}
 		ctx, cancel := context.WithCancel(t.Context())
 		for step := range strings.FieldsSeq(steps) {
-			if keys := map[string]*keyring.Keyring{"use": oldKeys, "lose": newKeys}[step]; keys != nil {
+			if keys := map[string]*keyring.Keyring{"use": oldKeys, "lose": newKeys, "find": allKeys}[step]; keys != nil {
 				require.NoError(t, CheckSegmentKeys(ctx, store, keys))
+			} else if step == "restore" {
+				store.objects.Clear()
 			} else {
 				require.NoError(t, RecordPurge(ctx, store, oldKeys.GetActiveID()))
 			}
 		}
-		WatchLostKeys(ctx, store, func(keyIDs []string) {
+		WatchLostKeys(ctx, store, newKeys, func(keyIDs []string) {
 			cancel()
 			require.Len(t, keyIDs, expectedCount, steps)
 		})

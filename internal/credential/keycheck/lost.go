@@ -51,6 +51,20 @@ func recordLostKeys(ctx context.Context, store Store, keys *keyring.Keyring) err
 	return err
 }
 
+// restoreLostKeys records each lost one of keys that the log has never declared lost, as after a restore of the store.
+// It does not override a node that has started later and has found the key again.
+func restoreLostKeys(ctx context.Context, store Store, keys *keyring.Keyring) error {
+	log := recordLog{store: store, name: lostKeyLogName}
+	lastRecords, err := log.readLastRecords(ctx)
+	for id, isLost := range keys.GetLostByID() {
+		declaresLost := func(seen record) bool { return seen.KeyID == id && seen.IsLost }
+		if err == nil && isLost && !slices.ContainsFunc(log.records, declaresLost) {
+			err = log.synchronize(ctx, record{KeyID: id, IsLost: true, IsPurged: lastRecords[id].IsPurged}, acceptRecord)
+		}
+	}
+	return err
+}
+
 // RecordPurge records that all segments under the segment key keyID have been purged.
 func RecordPurge(ctx context.Context, store Store, keyID string) error {
 	log := recordLog{store: store, name: lostKeyLogName}
@@ -63,13 +77,16 @@ func RecordPurge(ctx context.Context, store Store, keyID string) error {
 
 // WatchLostKeys passes to report the sorted IDs of the keys that were declared lost without a recorded purge of their
 // segments, until ctx is done. While there is none, it reads the store again only after a restore.
-func WatchLostKeys(ctx context.Context, store Store, report func(keyIDs []string)) {
+func WatchLostKeys(ctx context.Context, store Store, keys *keyring.Keyring, report func(keyIDs []string)) {
 	var keyIDs []string
 	for readEpoch, hasRead := uint64(0), false; ctx.Err() == nil; _ = wait.Sleep(ctx, lostKeyPollInterval) {
 		if hasRead && len(keyIDs) == 0 && store.GetEpoch() == readEpoch {
 			continue
 		}
 		readEpoch, hasRead = store.GetEpoch(), true
+		if restoreLostKeys(ctx, store, keys) != nil {
+			return
+		}
 		log := recordLog{store: store, name: lostKeyLogName}
 		lastRecords, err := log.readLastRecords(ctx)
 		if err != nil {
