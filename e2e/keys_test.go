@@ -203,8 +203,10 @@ func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {
 	require.NoError(t, keyfile.Append(t.Context(), key, string(addedLines)))
 	require.Contains(t, runFailingProgram(t, "rekey", directory, "-i", key), "keygen --promote")
 	runProgram(t, "bash", "-c", `! "$0" rekey "$1" -i <(cat "$2")`, playheadPath, directory, key)
+	runProgram(t, playheadPath, "seal", "-i", addedKey, key, filepath.Join(directory, "new.playhead"))
+	require.Contains(t, runFailingProgram(t, "rekey", directory, "-i", key), "keygen --promote")
 	runProgram(t, playheadPath, "keygen", "--promote", key)
-	for _, expected := range []string{"1 rekeyed", "0 rekeyed"} {
+	for _, expected := range []string{"2 rekeyed", "0 rekeyed"} {
 		require.Contains(t, runProgram(t, playheadPath, "rekey", directory, "-i", key), expected)
 	}
 }

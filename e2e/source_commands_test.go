@@ -28,6 +28,8 @@ var destructiveCommandCases = map[string]map[string]func(*commandFixture){
 		"unreadable/for another owner":  forEachSealedFormat(sealAsRoot),
 		"unreadable/linked manifest":    sealThroughLink,
 		"unreadable/chunk of the input": sealTitleWithoutChunk,
+		"unreadable/part of the output": sealPartOfOutput,
+		"unreadable/sealed pipe":        forEachSealedFormat(sealCiphertextFromPipe),
 	},
 	"manifest": {
 		"unreadable/last chunk":      describeUnreadableChunk,
@@ -93,6 +95,25 @@ func forEachSealedFormat(runCase func(f *commandFixture, name string)) func(*com
 func sealEmptyInput(f *commandFixture, name string) {
 	f.runCommand("seal -i key first archive/" + name)
 	f.runFailingCommand("seal --force -i key - archive/"+name, "INPUT is empty")
+	f.requireTitle(name, "key", "first")
+}
+
+func sealPartOfOutput(f *commandFixture) {
+	f.runCommand("seal -i key --chunk-size 64KiB first archive/film.playhead")
+	f.writeFile("archive/film.playhead.bak", f.readFile("archive/film.playhead"))
+	f.runFailingCommand("seal --force -i key archive/film.playhead.bak archive/film.playhead", "INPUT is a manifest")
+	f.runFailingCommand("seal --force -i key archive/film/"+filepath.Base(f.listFiles("archive/film/*")[0])+" archive/film.playhead",
+		"chunks of OUTPUT")
+	f.requireTitle("film.playhead", "key", "first")
+}
+
+func sealCiphertextFromPipe(f *commandFixture, name string) {
+	f.runCommand("seal -i key first archive/" + name)
+	command := f.startCommand("seal --force -i key - archive/" + name)
+	_, _ = command.input.Write(f.readFile("archive/" + name)) // The command may exit first.
+	_ = command.input.Close()
+	f.requireFailure(command)
+	require.Contains(f, command.stderr.String(), "encrypted twice")
 	f.requireTitle(name, "key", "first")
 }
 

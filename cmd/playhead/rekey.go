@@ -93,8 +93,8 @@ func newRekeyer(options rekeyOptions, keyFile keyfile.File, location string) (se
 
 func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyFile keyfile.File) error {
 	progress := newTally[bool](command, "rekeying", "files")
-	var hasMovedManifest atomic.Bool
-	rekeyer.OnFile, rekeyer.OnOtherIdentity = progress.record, func() { hasMovedManifest.Store(true) }
+	var movedCount atomic.Int64
+	rekeyer.OnFile, rekeyer.OnOtherIdentity = progress.record, func() { movedCount.Add(1) }
 	err := closeProgressBar(progress.bar, rekeyer.Run(command.Context()))
 	fmt.Fprintf(command.OutOrStdout(), "Files: %d rekeyed, %d skipped, %d failed. The key is %.62s.\n",
 		progress.counts[true], progress.counts[false], progress.failureCount, rekeyer.Current.Recipient)
@@ -107,7 +107,8 @@ func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyFile keyfile.
 	case len(progress.counts) == 0:
 		return errors.New("LOCATION holds no manifest: if the cluster has --manifests, pass that location")
 	}
-	if err := keyFile.CheckOrderRecorded(); err != nil && !hasMovedManifest.Load() {
+	// A first key that already opened a title may be the old one.
+	if err := keyFile.CheckOrderRecorded(); err != nil && movedCount.Load() < int64(progress.counts[true]+progress.counts[false]) {
 		return fmt.Errorf("all titles need the first key of --identity, but %w", err)
 	}
 	return nil

@@ -1,29 +1,18 @@
 package main
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/source/archive"
-	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
 const minSealChunkBytes, maxSealChunkBytes = 1 << 10, 256 << 20
-
-// interruptDelay follows the end of standard input, because Ctrl-C can end the
-// producer of a pipeline before this process has handled the same signal.
-const interruptDelay = 250 * time.Millisecond
 
 type sealOptions struct {
 	sealOutputOptions
@@ -77,55 +66,14 @@ func (o *sealOptions) sealTitle(command *cobra.Command, inputLocation, outputLoc
 		return fmt.Errorf("INPUT: %w", err)
 	}
 	bar := newProgressBar(size, "sealing "+replaced.Name, progressbar.OptionShowBytes(true))
-	input = io.TeeReader(&nonEmptyReader{input: input}, bar)
+	input = io.TeeReader(&plaintextReader{input: input}, bar)
 	if !sealed.IsManifestName(replaced.Name) {
 		return closeProgressBar(bar, writer.WriteAgeFile(ctx, replaced, input))
 	}
-	keptNames, err := o.writeChunkedTitle(ctx, writer, replaced, input)
+	keptNames, err := o.writeChunkedTitle(ctx, writer, replaced, input, findSiblingName(outputLocation, inputLocation))
 	if closeProgressBar(bar, err) == nil && len(keptNames) > 0 {
 		command.PrintErrf("Kept %d old chunks: %s. Their old keys open them until you delete them.\n",
 			len(keptNames), describeKeptChunks(keptNames))
 	}
 	return err
-}
-
-// nonEmptyReader fails instead of ending before its first byte, as the output of a failed producer does.
-type nonEmptyReader struct {
-	input    io.Reader
-	hasBytes bool
-}
-
-func (r *nonEmptyReader) Read(buffer []byte) (int, error) {
-	count, err := r.input.Read(buffer)
-	if r.hasBytes = r.hasBytes || count > 0; errors.Is(err, io.EOF) && !r.hasBytes {
-		err = errors.New("INPUT is empty")
-	}
-	return count, err
-}
-
-// openSealInput returns the plaintext at location and its size, which is -1 if unknown. Reads fail once ctx is done.
-func openSealInput(ctx context.Context, location string, identities []sealed.Identity) (io.Reader, int64, error) {
-	if location == "-" {
-		reader, writer := io.Pipe()
-		context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-		go func() {
-			_, err := io.Copy(writer, os.Stdin)
-			time.Sleep(interruptDelay)
-			writer.CloseWithError(cmp.Or(err, ctx.Err()))
-		}()
-		return reader, -1, nil
-	}
-	store, name, err := objectstore.OpenParent(location)
-	if err := cmp.Or(err, checkManifestLink(location, false)); err != nil {
-		return nil, 0, err
-	}
-	catalog, err := archive.New(store, archive.Config{Identities: identities})
-	if err != nil {
-		return nil, 0, err
-	}
-	file, err := catalog.OpenObject(ctx, name)
-	if err != nil {
-		return nil, 0, err
-	}
-	return source.NewReader(ctx, file), file.Size(), nil
 }

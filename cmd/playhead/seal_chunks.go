@@ -18,7 +18,7 @@ import (
 // the old keys open them. It returns the old chunks that it kept. Those that the replaced manifest does not list
 // can belong to a renamed title or to a run in progress.
 func (o *sealOptions) writeChunkedTitle(
-	ctx context.Context, writer sealed.Writer, replaced objectstore.Object, plaintext io.Reader,
+	ctx context.Context, writer sealed.Writer, replaced objectstore.Object, plaintext io.Reader, inputName string,
 ) (keptNames []string, err error) {
 	writtenNames, err := sealed.ListWrittenChunks(ctx, writer.Store, replaced.Name)
 	if err != nil {
@@ -27,6 +27,9 @@ func (o *sealOptions) writeChunkedTitle(
 	listedNames, err := o.listReplacedChunks(ctx, writer.Store, replaced)
 	if err != nil {
 		return nil, err
+	}
+	if len(listedNames) > 1 && slices.Contains(listedNames, inputName) {
+		return nil, fmt.Errorf("INPUT is only one of the %d chunks of OUTPUT: pass the manifest as INPUT", len(listedNames))
 	}
 	if err := writer.WriteChunkedTitle(ctx, replaced, plaintext, o.chunkBytes); err != nil {
 		return nil, err

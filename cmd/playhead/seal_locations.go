@@ -37,6 +37,12 @@ func resolveLocation(location string) string {
 	return absolute
 }
 
+// findSiblingName returns the object name of other in the store of the directory that holds location.
+func findSiblingName(location, other string) string {
+	name, _ := filepath.Rel(filepath.Dir(resolveLocation(location)), resolveLocation(other))
+	return name
+}
+
 // checkManifestLink refuses a link that nodes and this command would read differently. Nodes take
 // the format and the chunks' directory from the name of the link, and commands from that of its target.
 func checkManifestLink(location string, isOutput bool) error {

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"path"
+	"regexp"
 	"slices"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
+
+var digitRunPattern = regexp.MustCompile(`\d+`)
 
 // readChunks returns the chunks that the manifest replaced lists.
 func (c *Config) readChunks(ctx context.Context, replaced objectstore.Object) ([]*sealed.Chunk, error) {
@@ -25,7 +28,7 @@ func (c *Config) readChunks(ctx context.Context, replaced objectstore.Object) ([
 	return title.GetChunks(), nil
 }
 
-// needsRepair reports whether a manifest has a wrong key, or a chunk that was still being copied. Any other defect is an error.
+// needsRepair reports whether a manifest has a wrong key, or was written during a copy. Any other defect is an error.
 func (c *Config) needsRepair(ctx context.Context, directory string, replaced objectstore.Object, listing listing) (bool, error) {
 	chunks, err := c.readChunks(ctx, replaced)
 	if err != nil {
@@ -35,7 +38,7 @@ func (c *Config) needsRepair(ctx context.Context, directory string, replaced obj
 		listed := listing.chunkByName[path.Base(chunk.Name)]
 		return listed.Name == path.Join(path.Dir(directory), chunk.Name) && listed.Size > chunk.StoredSize
 	}
-	if slices.ContainsFunc(chunks, hasGrown) {
+	if slices.ContainsFunc(chunks, hasGrown) || lacksListedChunks(directory, chunks, listing) {
 		return true, nil
 	}
 	for _, index := range listZeroedChunks(chunks) {
@@ -58,6 +61,22 @@ func (c *Config) needsRepair(ctx context.Context, directory string, replaced obj
 		return true, nil
 	}
 	return false, err
+}
+
+// lacksListedChunks reports whether chunks are a proper subset of those in listing.
+func lacksListedChunks(directory string, chunks []*sealed.Chunk, listing listing) bool {
+	isFromOtherWriter := func(chunk *sealed.Chunk) bool {
+		return sealed.IsWrittenChunk(chunk.Name) ||
+			listing.chunkByName[path.Base(chunk.Name)].Name != path.Join(path.Dir(directory), chunk.Name)
+	}
+	// A file whose name differs in more than its digits, such as a poster, is not a chunk of this title.
+	pattern, listedCount := digitRunPattern.ReplaceAllString(path.Base(chunks[0].Name), "0"), 0
+	for name := range listing.chunkByName {
+		if digitRunPattern.ReplaceAllString(name, "0") == pattern {
+			listedCount++
+		}
+	}
+	return listedCount > len(chunks) && !slices.ContainsFunc(chunks, isFromOtherWriter)
 }
 
 // findOtherKey returns the first index at which GetKeys has another AES key than chunks, or -1.

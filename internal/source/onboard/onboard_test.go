@@ -196,6 +196,21 @@ func TestManifestOfAPartialCopyIsReplaced(t *testing.T) {
 	require.True(t, bytes.Equal(f.plaintext, plaintext))
 }
 
+func TestManifestWithoutTheLaterChunksIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	objects := f.writeGCMTitle("film")
+	require.NoError(t, f.config.Archive.Delete(t.Context(), "film/part-3"))
+	f.config.AssumesComplete, f.config.ChecksAllKeys = true, true
+	require.Equal(t, map[string]Outcome{"film": Written}, f.runOnboarding())
+	f.writeObject("film/part-3", objects[3])
+	for _, expected := range []Outcome{Written, Skipped} {
+		require.Equal(t, map[string]Outcome{"film": expected}, f.runOnboarding())
+	}
+	plaintext, err := f.readTitle("film.playhead")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(f.plaintext, plaintext))
+}
+
 func TestPartialFirstOfTwoChunksIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.plaintext = f.plaintext[:chunkBytes+lastChunkBytes]

@@ -44,6 +44,12 @@ func resolveChunkName(manifestName, chunkName string) string {
 	return path.Join(path.Dir(manifestName), chunkName)
 }
 
+// IsManifestText reports whether text is the JSON of a manifest, even of an invalid one or of another version.
+func IsManifestText(text []byte) bool {
+	parsed, _ := parseManifest(text)
+	return parsed != nil && len(parsed.Chunks) > 0
+}
+
 func parseManifest(text []byte) (*manifest, error) {
 	var parsed manifest
 	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &parsed); err != nil {

@@ -14,7 +14,8 @@ import (
 
 // recipientStanzaType marks a stanza whose argument is the fingerprint of the recipient of the next stanza.
 // Only manifests with several recipients have such stanzas, and those of earlier releases or other programs have none.
-const recipientStanzaType = "playhead-recipient-v1"
+// The suffix keeps the rekey of earlier releases from counting it as a recipient.
+const recipientStanzaType = "playhead-recipient-v1-grease"
 
 // CheckRecipientsKept fails if the age file replaced has several recipients, and a write would drop one that is
 // not among identities, such as an escrow key. If the operator has listed the recipients, it fails only

@@ -118,7 +118,7 @@ func (w *rekeyWalk) visitManifest(ctx context.Context, tree *manifestTree, name 
 	w.reportFile(ctx, name, isRewritten, err)
 	chunkNames := listChunkObjects(name, text)
 	for _, chunkName := range chunkNames {
-		if directory := path.Dir(chunkName); directory != getChunkDirectory(name) && isWrittenChunk(chunkName) {
+		if directory := path.Dir(chunkName); directory != getChunkDirectory(name) && IsWrittenChunk(chunkName) {
 			w.outlyingChunks.Store(directory, nil)
 		} else if directory != getChunkDirectory(name) {
 			w.outlyingChunks.Store(chunkName, nil)
@@ -135,8 +135,8 @@ func (w *rekeyWalk) visitManifest(ctx context.Context, tree *manifestTree, name 
 // checkFiles inspects by content each of the files names in directory that no manifest lists as a chunk.
 func (w *rekeyWalk) checkFiles(ctx context.Context, directory string, names []string) {
 	_, hasOutlyingChunks := w.outlyingChunks.Load(directory)
-	hasUnownedChunks := w.SuspectsOtherManifests && !hasOutlyingChunks && slices.ContainsFunc(names, isWrittenChunk)
-	if names = slices.DeleteFunc(names, isWrittenChunk); len(names) == 0 && !hasUnownedChunks {
+	hasUnownedChunks := w.SuspectsOtherManifests && !hasOutlyingChunks && slices.ContainsFunc(names, IsWrittenChunk)
+	if names = slices.DeleteFunc(names, IsWrittenChunk); len(names) == 0 && !hasUnownedChunks {
 		return
 	}
 	isChunk, err := w.findListedChunks(ctx, directory)
@@ -168,7 +168,8 @@ func (w *rekeyWalk) checkFiles(ctx context.Context, directory string, names []st
 	}
 }
 
-func isWrittenChunk(name string) bool { return writtenChunkPattern.MatchString(path.Base(name)) }
+// IsWrittenChunk reports whether name is that of a chunk of Writer.WriteChunkedTitle.
+func IsWrittenChunk(name string) bool { return writtenChunkPattern.MatchString(path.Base(name)) }
 
 // findListedChunks returns the object names in the manifests, of either store, whose chunk directory is directory.
 func (w *rekeyWalk) findListedChunks(ctx context.Context, directory string) (map[string]bool, error) {

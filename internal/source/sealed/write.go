@@ -146,16 +146,17 @@ func (w Writer) writeManifestText(
 
 // replaceObject succeeds if S3 has stored the age file although its response was lost. The header is unique.
 func (w Writer) replaceObject(ctx context.Context, replaced objectstore.Object, ciphertext io.Reader) error {
-	head, err := io.ReadAll(io.LimitReader(ciphertext, maxHeaderBytes))
+	var head bytes.Buffer
+	header, err := age.ExtractHeader(io.TeeReader(ciphertext, &head))
 	if err != nil {
 		return err
-	}
-	if header, err := age.ExtractHeader(bytes.NewReader(head)); err != nil || len(header)+ageNonceBytes > len(head) {
+	} else if len(header)+ageNonceBytes > maxHeaderBytes {
 		return fmt.Errorf("too many recipients: the age header exceeds %d bytes, the limit of readers", maxHeaderBytes)
 	}
-	err = w.Store.Replace(ctx, replaced, io.MultiReader(bytes.NewReader(head), ciphertext))
+	err = w.Store.Replace(ctx, replaced, io.MultiReader(&head, ciphertext))
 	if err != nil && w.Store.IsRemote() {
-		if _, stored, _ := w.Store.ReadHead(context.WithoutCancel(ctx), replaced.Name, maxHeaderBytes); bytes.Equal(stored, head) {
+		_, stored, _ := w.Store.ReadHead(context.WithoutCancel(ctx), replaced.Name, int64(len(header)))
+		if bytes.Equal(stored, header) {
 			return nil
 		}
 	}
