@@ -59,6 +59,9 @@ type Departures struct {
 
 // Departure is a node that left Age ago.
 type Departure struct {
+	// NodeCount is the number of nodes of that role, with those that have left. An earlier release states none.
+	NodeCount int `json:"node_count,omitempty"`
+
 	Name    string        `json:"name"`
 	Version string        `json:"version"`
 	Age     time.Duration `json:"age_ns"`

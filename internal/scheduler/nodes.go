@@ -25,6 +25,8 @@ type nodeEntry struct {
 	leftAt time.Duration
 	// isProtected keeps the nodes that only reconnect from replacing such a departure.
 	isProtected bool
+	// nodeCount is the schedulerpb.Departure.NodeCount of such a departure.
+	nodeCount int
 }
 
 // addStream registers a stream of a node. The default name ends with the process ID, so a new name replaces
@@ -67,13 +69,34 @@ func (r nodeTable) exchangeDepartures(
 		if r[departure.Name] == nil && now < restorePeriod && listAge+departure.Age > now {
 			r[departure.Name] = &nodeEntry{
 				state: &schedulerpb.NodeState{Version: departure.Version}, leftAt: now - listAge - departure.Age,
+				nodeCount: departure.NodeCount,
 			}
 		}
 	}
+	r.removeReplacedDepartures()
 	for _, entry := range r {
-		entry.isProtected = entry.leftAt < 0 && now < restorePeriod
+		if entry.isProtected = entry.leftAt < 0 && now < restorePeriod; !entry.isProtected {
+			entry.nodeCount = 0
+		}
 	}
 	return r.findDepartures(now)
+}
+
+// removeReplacedDepartures removes the latest restored departure for each node beyond the previous scheduler's count.
+func (r nodeTable) removeReplacedDepartures() {
+	for {
+		replaced := ""
+		for name, entry := range r {
+			if entry.streamCount == 0 && entry.nodeCount > 0 && len(r) > entry.nodeCount &&
+				(replaced == "" || entry.leftAt > r[replaced].leftAt) {
+				replaced = name
+			}
+		}
+		if replaced == "" {
+			return
+		}
+		delete(r, replaced)
+	}
 }
 
 // findDepartures also removes the expired ones.
@@ -83,7 +106,9 @@ func (r nodeTable) findDepartures(now time.Duration) (departures []schedulerpb.D
 	})
 	for name, entry := range r {
 		if entry.streamCount == 0 && !entry.state.GetIsDraining() {
-			departures = append(departures, schedulerpb.Departure{Name: name, Version: entry.state.GetVersion(), Age: now - entry.leftAt})
+			departures = append(departures, schedulerpb.Departure{
+				Name: name, Version: entry.state.GetVersion(), Age: now - entry.leftAt, NodeCount: max(entry.nodeCount, len(r)),
+			})
 		}
 	}
 	return departures

@@ -30,8 +30,20 @@ func TestARestoredDepartureIsReplacedOnlyByALaterNode(t *testing.T) {
 	workers, listed := nodeTable{}, []schedulerpb.Departure{{Name: "worker-a-1", Age: time.Minute}}
 	workers.exchangeDepartures(time.Second, listed, 5*time.Second)
 	workers.addStream("worker-a-2")
-	require.Equal(t, []schedulerpb.Departure{{Name: "worker-a-1", Age: 74 * time.Second}},
+	require.Equal(t, []schedulerpb.Departure{{Name: "worker-a-1", Age: 74 * time.Second, NodeCount: 2}},
 		workers.exchangeDepartures(restorePeriod, listed, time.Second))
 	workers.addStream("worker-b-1")
 	require.Empty(t, workers.exchangeDepartures(restorePeriod, listed, time.Second))
+}
+
+func TestANodeThatStartsDuringASchedulerOutageReplacesADeparture(t *testing.T) {
+	previous, workers := nodeTable{}, nodeTable{}
+	previous.addStream("worker-a-1")
+	previous.addStream("worker-b-1")
+	previous.removeStream(time.Minute, "worker-a-1")
+	listed := previous.findDepartures(2 * time.Minute)
+	workers.addStream("worker-b-2")
+	require.Len(t, workers.exchangeDepartures(time.Second, listed, 5*time.Second), 1, "only the other worker has restarted")
+	workers.addStream("worker-a-2")
+	require.Empty(t, workers.exchangeDepartures(2*time.Second, listed, 6*time.Second))
 }
