@@ -4,7 +4,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,22 +12,26 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 )
 
-// Client calls a gateway. It is safe for concurrent use. It never retries, except on its FallbackURLs.
+// Client calls a gateway. It is safe for concurrent use. It never retries, except on another gateway.
 type Client struct {
 	// BaseURL is the scheme and authority of the gateway, such as "http://127.0.0.1:8080".
 	BaseURL string
 	// FallbackURLs lists the other gateways of the cluster. A call moves to the next one after a broken connection, an isolated
 	// response, a busy must window or 1 s of silence. Later calls start at the gateway that has answered.
+	// Without FallbackURLs, a proxy or a custom Transport, each address of the host of BaseURL counts as a gateway.
 	FallbackURLs []string
 	// Token, if set, is sent as a bearer token.
 	Token string
 	// HTTPClient defaults to http.DefaultClient.
 	HTTPClient *http.Client
 
-	// gatewayIndex is 0 for BaseURL, and counts FallbackURLs from 1.
+	// leftGateways has a bit for each gateway that a call has left, by its index modulo 32.
+	leftGateways uint32 //nolint:modernize // As for gatewayIndex.
+	// gatewayIndex selects an element of listGateways.
 	gatewayIndex int32 //nolint:modernize // With an atomic.Int32, go vet would reject the programs that copy a Client.
 }
 
@@ -81,15 +84,26 @@ func (c *Client) PutDemand(ctx context.Context, sessionID string, demand Demand)
 	return fetchJSON[DemandResult](ctx, c, http.MethodPut, "/v1/sessions/"+url.PathEscape(sessionID)+"/demand", body)
 }
 
-// DeleteSession withdraws the demand of a session.
+// DeleteSession withdraws the demand of a session. It also tries the gateways that calls have left, for up to 0.6 s.
 func (c *Client) DeleteSession(ctx context.Context, sessionID string) error {
-	_, err := callWithFailover(ctx, c, func(ctx context.Context, baseURL string) (struct{}, error) {
-		response, err := c.sendRequest(ctx, baseURL, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil, "")
+	deleteFrom := func(ctx context.Context, target gateway) (struct{}, error) {
+		response, err := c.sendRequest(ctx, target, http.MethodDelete, "/v1/sessions/"+url.PathEscape(sessionID), nil, "")
 		if err != nil {
 			return struct{}{}, err
 		}
 		return struct{}{}, response.Body.Close()
-	})
+	}
+	leftContext, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	defer group.Wait()
+	gateways := c.listGateways(ctx)
+	for index, target := range gateways {
+		if atomic.LoadUint32(&c.leftGateways)>>(index%32)&1 != 0 && index != int(atomic.LoadInt32(&c.gatewayIndex))%len(gateways) {
+			group.Go(func() { _, _ = deleteFrom(leftContext, target) })
+		}
+	}
+	_, err := callWithFailover(ctx, c, deleteFrom)
 	return err
 }
 
@@ -106,9 +120,9 @@ func (c *Client) ExplainPosition(ctx context.Context, id string, positionSeconds
 
 // sendRequest returns a successful response, whose body the caller closes.
 func (c *Client) sendRequest(
-	ctx context.Context, baseURL, method, path string, body []byte, byteRange string,
+	ctx context.Context, target gateway, method, path string, body []byte, byteRange string,
 ) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(target.baseURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +135,7 @@ func (c *Client) sendRequest(
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	response, err := cmp.Or(c.HTTPClient, http.DefaultClient).Do(request)
+	response, err := c.getHTTPClient(target).Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -136,13 +150,15 @@ func (c *Client) sendRequest(
 }
 
 func fetchJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (*Document, error) {
-	return callWithFailover(ctx, c, func(ctx context.Context, baseURL string) (*Document, error) {
-		return fetchJSONFrom[Document](ctx, c, baseURL, method, path, body)
+	return callWithFailover(ctx, c, func(ctx context.Context, target gateway) (*Document, error) {
+		return fetchJSONFrom[Document](ctx, c, target, method, path, body)
 	})
 }
 
-func fetchJSONFrom[Document any](ctx context.Context, c *Client, baseURL, method, path string, body []byte) (*Document, error) {
-	response, err := c.sendRequest(ctx, baseURL, method, path, body, "")
+func fetchJSONFrom[Document any](
+	ctx context.Context, c *Client, target gateway, method, path string, body []byte,
+) (*Document, error) {
+	response, err := c.sendRequest(ctx, target, method, path, body, "")
 	if err != nil {
 		return nil, err
 	}

@@ -42,19 +42,19 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 
 // callWithFailover returns the first result of call that another gateway would not improve, or else the last response.
 func callWithFailover[Result any](
-	ctx context.Context, c *Client, call func(ctx context.Context, baseURL string) (Result, error),
+	ctx context.Context, c *Client, call func(ctx context.Context, target gateway) (Result, error),
 ) (result Result, err error) {
-	if len(c.FallbackURLs) == 0 {
-		return call(ctx, c.BaseURL)
+	gateways := c.listGateways(ctx)
+	if len(gateways) == 1 {
+		return call(ctx, gateways[0])
 	}
-	baseURLs := append([]string{c.BaseURL}, c.FallbackURLs...)
 	firstIndex := atomic.LoadInt32(&c.gatewayIndex)
-	index, hasResponse := int(firstIndex)%len(baseURLs), false
-	for range baseURLs {
+	index, hasResponse := int(firstIndex)%len(gateways), false
+	for range gateways {
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		var hasProgress atomic.Bool
-		go c.detectSilence(attemptContext, cancel, baseURLs, index, &hasProgress)
-		attemptResult, attemptErr := call(context.WithValue(attemptContext, progressKey{}, &hasProgress), baseURLs[index])
+		go c.detectSilence(attemptContext, cancel, gateways, index, &hasProgress)
+		attemptResult, attemptErr := call(context.WithValue(attemptContext, progressKey{}, &hasProgress), gateways[index])
 		cancel(nil)
 		if !needsFailover(attemptResult, attemptErr) {
 			atomic.CompareAndSwapInt32(&c.gatewayIndex, firstIndex, int32(index))
@@ -63,11 +63,12 @@ func callWithFailover[Result any](
 		if ctx.Err() != nil {
 			return attemptResult, attemptErr
 		}
+		atomic.OrUint32(&c.leftGateways, 1<<(index%32))
 		_, isProblem := errors.AsType[*Problem](attemptErr)
 		if isResponse := isProblem || attemptErr == nil; isResponse || !hasResponse {
 			result, err, hasResponse = attemptResult, attemptErr, isResponse
 		}
-		index = (index + 1) % len(baseURLs)
+		index = (index + 1) % len(gateways)
 		if silence, isSilent := errors.AsType[silentGatewayError](context.Cause(attemptContext)); isSilent {
 			index = silence.responsiveIndex
 		}
@@ -91,30 +92,30 @@ func needsFailover(result any, err error) bool {
 	return err != nil && !errors.Is(err, ErrDigestMismatch)
 }
 
-// detectSilence runs until ctx ends. It keeps the call to baseURLs[index] if the other gateways are as slow.
+// detectSilence runs until ctx ends. It keeps the call to gateways[index] if the other gateways are as slow.
 func (c *Client) detectSilence(
-	ctx context.Context, cancel context.CancelCauseFunc, baseURLs []string, index int, hasProgress *atomic.Bool,
+	ctx context.Context, cancel context.CancelCauseFunc, gateways []gateway, index int, hasProgress *atomic.Bool,
 ) {
 	for wait.Sleep(ctx, healthCheckInterval) == nil {
 		// A gateway that shuts down refuses connections, and still completes its requests.
-		if hasProgress.Swap(false) || !errors.Is(c.checkHealth(ctx, baseURLs[index], "/healthz"), context.DeadlineExceeded) ||
+		if hasProgress.Swap(false) || !errors.Is(c.checkHealth(ctx, gateways[index], "/healthz"), context.DeadlineExceeded) ||
 			hasProgress.Load() {
 			continue
 		}
-		for otherIndex, otherURL := range baseURLs {
+		for otherIndex, other := range gateways {
 			go func() {
-				if otherIndex != index && c.checkHealth(ctx, otherURL, "/readyz") == nil {
-					cancel(silentGatewayError{baseURL: baseURLs[index], responsiveIndex: otherIndex})
+				if otherIndex != index && c.checkHealth(ctx, other, "/readyz") == nil {
+					cancel(silentGatewayError{baseURL: gateways[index].baseURL, responsiveIndex: otherIndex})
 				}
 			}()
 		}
 	}
 }
 
-func (c *Client) checkHealth(ctx context.Context, baseURL, path string) error {
+func (c *Client) checkHealth(ctx context.Context, target gateway, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
 	defer cancel()
-	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, path, nil, "")
+	response, err := c.sendRequest(ctx, target, http.MethodGet, path, nil, "")
 	if err != nil {
 		return err
 	}

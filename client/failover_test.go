@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -106,4 +108,52 @@ func TestClientReturnsTheProblemIfNoGatewayCanServe(t *testing.T) {
 	var problem *Problem
 	require.ErrorAs(t, api.DeleteSession(t.Context(), "session"), &problem)
 	require.True(t, problem.IsIsolated)
+}
+
+// newMultiAddressClient returns a client with one URL, whose host name has one loopback address for each of handlers.
+func newMultiAddressClient(t *testing.T, hostName string, handlers ...http.HandlerFunc) *Client {
+	var addresses []netip.Addr
+	port := "0"
+	for index, handler := range handlers {
+		addresses = append(addresses, netip.AddrFrom4([4]byte{127, 0, 77, byte(index + 1)}))
+		listener, err := net.Listen("tcp", net.JoinHostPort(addresses[index].String(), port))
+		require.NoError(t, err)
+		_, port, _ = net.SplitHostPort(listener.Addr().String())
+		server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(func() { _ = server.Close() })
+	}
+	storeAddresses(hostKey{name: hostName, base: http.DefaultTransport.(*http.Transport)}, addresses, &resolvedHost{})
+	return &Client{BaseURL: "http://" + net.JoinHostPort(hostName, port)}
+}
+
+func TestClientWithOneURLMovesToAnotherAddressOfItsHost(t *testing.T) {
+	standard := http.DefaultTransport
+	withoutProxy := standard.(*http.Transport).Clone()
+	withoutProxy.Proxy, http.DefaultTransport = nil, withoutProxy
+	defer func() { http.DefaultTransport = standard }()
+	for hostName, handler := range map[string]http.HandlerFunc{
+		"isolated.test": respondAsIsolated, "silent.test": blockUntilDisconnect,
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		result, err := newMultiAddressClient(t, hostName, handler, respondAsHealthy).PutDemand(ctx, "session", Demand{Title: "film"})
+		cancel()
+		require.NoError(t, err, hostName)
+		require.Equal(t, 6.0, result.ReadyUntilSeconds)
+	}
+}
+
+func TestDeleteSessionReachesTheGatewayThatTheClientHasLeft(t *testing.T) {
+	var isDeleted atomic.Bool
+	api := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		if isDeleted.Store(request.Method == http.MethodDelete); request.Method == http.MethodPut {
+			respondWith(http.StatusOK, `{"windows": [{"tier": "must", "status": "busy"}]}`)(writer, request)
+		}
+	})
+	api.FallbackURLs = []string{newTestClient(t, respondAsHealthy).BaseURL}
+	_, err := api.PutDemand(t.Context(), "session", Demand{Title: "film"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return api.DeleteSession(t.Context(), "session") == nil && isDeleted.Load()
+	}, 10*time.Second, time.Millisecond)
 }

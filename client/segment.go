@@ -49,12 +49,12 @@ type Segment struct {
 // request until the segment is ready, or fails it with code "busy" within 8 s. For the
 // session of a stock player, which has fetched a playlist and states no demand, that is 90 s.
 func (c *Client) GetSegment(ctx context.Context, request SegmentRequest) (Segment, error) {
-	return callWithFailover(ctx, c, func(ctx context.Context, baseURL string) (Segment, error) {
-		return c.getSegmentFrom(ctx, baseURL, request)
+	return callWithFailover(ctx, c, func(ctx context.Context, target gateway) (Segment, error) {
+		return c.getSegmentFrom(ctx, target, request)
 	})
 }
 
-func (c *Client) getSegmentFrom(ctx context.Context, baseURL string, request SegmentRequest) (Segment, error) {
+func (c *Client) getSegmentFrom(ctx context.Context, target gateway, request SegmentRequest) (Segment, error) {
 	query := url.Values{}
 	if request.SessionID != "" {
 		query.Set("session", request.SessionID)
@@ -66,8 +66,8 @@ func (c *Client) getSegmentFrom(ctx context.Context, baseURL string, request Seg
 	if request.PrefixBytes > 0 {
 		byteRange = "bytes=0-" + strconv.Itoa(request.PrefixBytes-1)
 	}
-	target := strings.TrimSuffix(request.URL+"?"+query.Encode(), "?")
-	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, target, nil, byteRange)
+	requestURI := strings.TrimSuffix(request.URL+"?"+query.Encode(), "?")
+	response, err := c.sendRequest(ctx, target, http.MethodGet, requestURI, nil, byteRange)
 	if err != nil {
 		return Segment{}, err
 	}
@@ -96,13 +96,13 @@ func (c *Client) getSegmentFrom(ctx context.Context, baseURL string, request Seg
 
 // GetSegmentDurations returns the duration of each segment of track, from its media playlist.
 func (c *Client) GetSegmentDurations(ctx context.Context, track Track) ([]time.Duration, error) {
-	return callWithFailover(ctx, c, func(ctx context.Context, baseURL string) ([]time.Duration, error) {
-		return c.getSegmentDurationsFrom(ctx, baseURL, track)
+	return callWithFailover(ctx, c, func(ctx context.Context, target gateway) ([]time.Duration, error) {
+		return c.getSegmentDurationsFrom(ctx, target, track)
 	})
 }
 
-func (c *Client) getSegmentDurationsFrom(ctx context.Context, baseURL string, track Track) ([]time.Duration, error) {
-	response, err := c.sendRequest(ctx, baseURL, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil, "")
+func (c *Client) getSegmentDurationsFrom(ctx context.Context, target gateway, track Track) ([]time.Duration, error) {
+	response, err := c.sendRequest(ctx, target, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil, "")
 	if err != nil {
 		return nil, err
 	}

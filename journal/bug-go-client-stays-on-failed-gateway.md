@@ -6,6 +6,7 @@
 - **Fix:** with `FallbackURLs`, a call moves after a broken connection, an isolated response or a busy must window. A call that is open for 0.4 s
   checks `/healthz`, and moves if that takes 0.6 s and another gateway is ready. An isolated response closes its connection, for every client.
 - **Follow-up:** a tester (a model) saw downloads restart on a slow link, probably because the check queued behind the body. Arriving bytes now count as an answer.
-- **Open:** with the one URL of nginx, the client never retries, so a [request that a silent gateway holds](bug-silent-gateway-misses-deadline.md) waits for its context.
-- **Cost:** a held request adds a health check every 0.4 s.
+- **Follow-up:** without `FallbackURLs`, each address of the URL's host now counts as a gateway, unless a proxy or a custom transport chooses it.
+  `DeleteSession` also goes to the gateways that calls have left, where the demand stayed until it expired. Both were found by reading, and tested against stub servers.
+- **Cost:** a held request adds a health check every 0.4 s. A host name is looked up every 30 s. After a silent gateway, `DeleteSession` takes up to 0.6 s.
 - **Tests:** client/failover_test.go, and `TestEveryRetryableErrorOfAnIsolatedGatewayNamesTheIsolation`.

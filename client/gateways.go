@@ -1,0 +1,131 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+)
+
+// resolveInterval is the age at which the addresses of a host name are looked up again.
+const resolveInterval = 30 * time.Second
+
+// gateway is a URL, with the transport that selects one address of its host.
+type gateway struct {
+	baseURL string
+	// transport is nil for that of Client.HTTPClient.
+	transport *http.Transport
+}
+
+// hostKey includes the default transport, which a program can replace.
+type hostKey struct {
+	name string
+	base *http.Transport
+}
+
+// resolvedHost is immutable. It has one transport for each of its addresses.
+type resolvedHost struct {
+	addresses  []netip.Addr
+	transports []*http.Transport
+	resolvedAt time.Time
+}
+
+// resolvedHosts maps a hostKey to its *resolvedHost. Clients share these connection pools, as they share the default one.
+var resolvedHosts sync.Map
+
+// listGateways returns BaseURL and FallbackURLs, or else BaseURL once for each address of its host.
+func (c *Client) listGateways(ctx context.Context) (gateways []gateway) {
+	if transports := c.findAddressTransports(ctx); len(transports) > 1 {
+		for _, transport := range transports {
+			gateways = append(gateways, gateway{baseURL: c.BaseURL, transport: transport})
+		}
+		return gateways
+	}
+	gateways = append(gateways, gateway{baseURL: c.BaseURL})
+	for _, baseURL := range c.FallbackURLs {
+		gateways = append(gateways, gateway{baseURL: baseURL})
+	}
+	return gateways
+}
+
+// findAddressTransports returns nil if the program or a proxy chooses the address.
+func (c *Client) findAddressTransports(ctx context.Context) []*http.Transport {
+	base, isStandard := http.DefaultTransport.(*http.Transport)
+	if len(c.FallbackURLs) > 0 || cmp.Or(c.HTTPClient, http.DefaultClient).Transport != nil ||
+		!isStandard || base.DialContext == nil {
+		return nil
+	}
+	target, err := url.Parse(c.BaseURL)
+	if err != nil || target.Hostname() == "localhost" || net.ParseIP(target.Hostname()) != nil {
+		return nil
+	}
+	if base.Proxy != nil {
+		if proxy, err := base.Proxy(&http.Request{URL: target}); proxy != nil || err != nil {
+			return nil
+		}
+	}
+	key := hostKey{name: target.Hostname(), base: base}
+	cached, isCached := resolvedHosts.Load(key)
+	if !isCached {
+		return resolveHost(ctx, key, &resolvedHost{}).transports
+	}
+	host := cached.(*resolvedHost)
+	if time.Since(host.resolvedAt) > resolveInterval &&
+		resolvedHosts.CompareAndSwap(key, host, &resolvedHost{host.addresses, host.transports, time.Now()}) {
+		go resolveHost(context.WithoutCancel(ctx), key, host)
+	}
+	return host.transports
+}
+
+// resolveHost keeps previous if the look-up fails.
+func resolveHost(ctx context.Context, key hostKey, previous *resolvedHost) *resolvedHost {
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", key.name)
+	if err != nil {
+		return previous
+	}
+	return storeAddresses(key, addresses, previous)
+}
+
+// storeAddresses keeps the order and the connections of the addresses that previous has too.
+func storeAddresses(key hostKey, addresses []netip.Addr, previous *resolvedHost) *resolvedHost {
+	host := &resolvedHost{resolvedAt: time.Now()}
+	for index, address := range previous.addresses {
+		if slices.Contains(addresses, address) {
+			host.addresses, host.transports = append(host.addresses, address), append(host.transports, previous.transports[index])
+		}
+	}
+	for _, address := range addresses {
+		if !slices.Contains(host.addresses, address) {
+			host.addresses, host.transports = append(host.addresses, address), append(host.transports, newAddressTransport(key, address))
+		}
+	}
+	resolvedHosts.Store(key, host)
+	return host
+}
+
+// newAddressTransport connects to address in place of key.name. The Host header and TLS keep the name.
+func newAddressTransport(key hostKey, address netip.Addr) *http.Transport {
+	transport := key.base.Clone()
+	transport.DialContext = func(ctx context.Context, network, target string) (net.Conn, error) {
+		if name, port, _ := net.SplitHostPort(target); name == key.name {
+			target = net.JoinHostPort(address.Unmap().String(), port)
+		}
+		return key.base.DialContext(ctx, network, target)
+	}
+	return transport
+}
+
+// getHTTPClient returns the client that reaches target.
+func (c *Client) getHTTPClient(target gateway) *http.Client {
+	httpClient := cmp.Or(c.HTTPClient, http.DefaultClient)
+	if target.transport != nil {
+		httpClient = new(*httpClient)
+		httpClient.Transport = target.transport
+	}
+	return httpClient
+}
