@@ -17,6 +17,17 @@ Each connection requested unknown titles without pause for 55 s. The cluster and
 | | 2,000 | 3.5, 3.5 | 0, 0 | 42, 5 |
 | | 6,000 | 7.1 after | 2 of 7 | 5 |
 
-**Open:** the last two rows. Before its first look-up, a healthy title cannot be told from an unknown one, so it waits in the same queue. Segments of
-titles that the gateway had found took at most 3 s. Rejected without a run: a higher limit passes the load on to S3, whose throttling would hit
-the workers, and the search index exists only after a search. A limit for each client would be a feature. `TestUnknownTitlesDelayNoFirstLoad` is expected to fail.
+**Second fix,** for the last two rows. Before its first look-up, a healthy title cannot be told from an unknown one, but its client can. Look-ups now use the
+queue of store reads, in which clients take turns. With mock S3 for 30 s, before and after:
+
+| Connections | Their address | First request: median, s | Longest, s | `busy` |
+|---|---|---|---|---|
+| 2,000 | Another | 3.4, 1.3 | 4.0, 1.5 | 0, 0 |
+| 6,000, which kept the cores 90% busy (two runs each) | Another | 7.0 to 7.4, 2.4 to 3.1 | 8.7, 5.0 | 1 of 8, 0 of 16 |
+| 2,000 | The viewer's | 1.4 after | 5.8 | 0 of 10 |
+| 6,000 | The viewer's | 6.0 after | 9.0 | 3 of 5 |
+
+At 6,000, the slowest ready segment took 0.6 s before, and 1.7 to 3.5 s after. In the one run that recorded when, it was at the start of the flood.
+
+**Open:** requests of the flooding client itself. A higher limit was rejected without a run: it passes the load on to S3, whose throttling would hit
+the workers. `TestUnknownTitlesDelayNoFirstLoad` passes, and `TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient` is expected to fail.

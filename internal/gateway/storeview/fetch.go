@@ -69,7 +69,7 @@ func (t *Title) FetchRange(ctx context.Context, key segment.Key, requested ByteR
 
 func (t *Title) fetchStored(ctx context.Context, key segment.Key, onMissing func() error) (*Object, error) {
 	id := fetchID{key, fromCluster}
-	fetch, isReady := t.joinFetch(getFlow(ctx), id, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
+	fetch, isReady := t.joinFetch(GetFlow(ctx), id, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
 		select {
 		case signal := <-fetch.signals:
 			if signal.err != nil {
@@ -91,7 +91,7 @@ func (t *Title) fetchStored(ctx context.Context, key segment.Key, onMissing func
 
 // awaitFetch returns the cached object, or the result of one call of load for all concurrent callers with the same id.
 func (t *Title) awaitFetch(ctx context.Context, id fetchID, load func(context.Context) (*Object, error)) (*Object, error) {
-	fetch, _ := t.joinFetch(getFlow(ctx), id, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
+	fetch, _ := t.joinFetch(GetFlow(ctx), id, func(ctx context.Context, _ *sharedFetch) (*Object, error) {
 		if object := t.GetCached(id.Key); object != nil {
 			return object, nil
 		}
@@ -178,10 +178,10 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 }
 
 func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Entry) (stored storeclient.Object, err error) {
-	if err := v.readQueue.acquirePermit(ctx); err != nil {
+	if err := v.readQueue.AcquirePermit(ctx); err != nil {
 		return stored, err
 	}
-	defer v.readQueue.releasePermit()
+	defer v.readQueue.ReleasePermit()
 	if entry != nil {
 		stored, err = v.store.Read(ctx, *entry)
 	} else {

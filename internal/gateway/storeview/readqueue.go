@@ -31,14 +31,15 @@ func WithFlow(ctx context.Context, flow Flow) context.Context {
 	return context.WithValue(ctx, flowKey{}, flow)
 }
 
-func getFlow(ctx context.Context) Flow {
+// GetFlow returns the flow of ctx, or the zero value.
+func GetFlow(ctx context.Context) Flow {
 	flow, _ := ctx.Value(flowKey{}).(Flow)
 	return flow
 }
 
-// readQueue bounds the concurrent reads from the store. Flows take turns, so a burst
+// ReadQueue bounds the concurrent reads from the store or the source. Flows take turns, so a burst
 // does not delay other flows, nor the reads of its own flow that arrive after it.
-type readQueue struct {
+type ReadQueue struct {
 	mutex     sync.Mutex
 	freeCount int
 	// turns holds the values of flows, the next first.
@@ -61,19 +62,20 @@ type readWaiter struct {
 	granted             chan struct{}
 }
 
-func newReadQueue(permitCount int) *readQueue {
-	return &readQueue{freeCount: permitCount, flows: map[uint64]*flowQueue{}}
+// NewReadQueue returns a queue that allows permitCount concurrent reads.
+func NewReadQueue(permitCount int) *ReadQueue {
+	return &ReadQueue{freeCount: permitCount, flows: map[uint64]*flowQueue{}}
 }
 
-// acquirePermit waits for the turn of the flow of ctx. Unless it fails, the caller must call releasePermit.
-func (q *readQueue) acquirePermit(ctx context.Context) error {
+// AcquirePermit waits for the turn of the flow of ctx. Unless it fails, the caller must call ReleasePermit.
+func (q *ReadQueue) AcquirePermit(ctx context.Context) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCount > 0 {
 		q.freeCount, q.playbackDelay = q.freeCount-1, average.Moving{}
 		return nil
 	}
-	flow := getFlow(ctx)
+	flow := GetFlow(ctx)
 	owner := q.flows[flow.ID]
 	if owner == nil {
 		owner = &flowQueue{id: flow.ID}
@@ -102,7 +104,8 @@ func (q *readQueue) acquirePermit(ctx context.Context) error {
 	}
 }
 
-func (q *readQueue) releasePermit() {
+// ReleasePermit passes a permit to the next waiter.
+func (q *ReadQueue) ReleasePermit() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.turns.Len() == 0 {
@@ -120,7 +123,7 @@ func (q *readQueue) releasePermit() {
 	q.removeWaiterLocked(next, element)
 }
 
-func (q *readQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) {
+func (q *ReadQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) {
 	if owner.waiters.Remove(element); owner.waiters.Len() == 0 {
 		q.turns.Remove(owner.turn)
 		delete(q.flows, owner.id)
@@ -132,7 +135,7 @@ func (v *View) GetReadDelay() time.Duration {
 	return max(v.readQueue.getDelay(), v.peerQueue.getDelay())
 }
 
-func (q *readQueue) getDelay() time.Duration {
+func (q *ReadQueue) getDelay() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.turns.Len() == 0 {

@@ -12,16 +12,16 @@ import (
 
 func TestBurstOfReadsDelaysNoOtherRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newReadQueue(1)
+		queue := NewReadQueue(1)
 		var group sync.WaitGroup
 		startReads := func(count int, flow Flow, timeout time.Duration, expected error) {
 			for range count {
 				group.Go(func() {
 					ctx, cancel := context.WithTimeout(WithFlow(t.Context(), flow), timeout)
 					defer cancel()
-					if err := queue.acquirePermit(ctx); assert.ErrorIs(t, err, expected) && err == nil {
+					if err := queue.AcquirePermit(ctx); assert.ErrorIs(t, err, expected) && err == nil {
 						time.Sleep(10 * time.Millisecond)
-						queue.releasePermit()
+						queue.ReleasePermit()
 					}
 				})
 			}
@@ -33,7 +33,7 @@ func TestBurstOfReadsDelaysNoOtherRead(t *testing.T) {
 		startReads(1, Flow{ID: 1}, 2*backlogAge, nil)
 		startReads(1, burst, time.Second, context.DeadlineExceeded)
 		startReads(1000, burst, time.Minute, nil)
-		view := &View{peerQueue: newReadQueue(1), readQueue: queue}
+		view := &View{peerQueue: NewReadQueue(1), readQueue: queue}
 		time.Sleep(2 * time.Second)
 		assert.Zero(t, view.GetReadDelay())
 		startReads(100, Flow{ID: 3, IsPlayback: true}, time.Minute, nil)

@@ -72,10 +72,10 @@ func (t *Title) fetchFromPeer(ctx context.Context, key segment.Key, requested By
 	} else {
 		object, err = t.awaitFetch(ctx, fetchID{key, fromPeer}, func(ctx context.Context) (*Object, error) {
 			// With one queue for both kinds of read, two gateways whose permits all waited for each other would deadlock.
-			if err := t.view.peerQueue.acquirePermit(ctx); err != nil {
+			if err := t.view.peerQueue.AcquirePermit(ctx); err != nil {
 				return nil, err
 			}
-			defer t.view.peerQueue.releasePermit()
+			defer t.view.peerQueue.ReleasePermit()
 			return t.readFromPeer(ctx, key, ByteRange{})
 		})
 	}

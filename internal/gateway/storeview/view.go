@@ -68,14 +68,14 @@ type View struct {
 	Counters Counters
 
 	peers      Peers
-	peerQueue  *readQueue
+	peerQueue  *ReadQueue
 	rangeReads rangeReadCounter
 
 	store     Store
 	watcher   Watcher
 	cache     *otter.Cache[segment.Key, *Object]
-	readQueue *readQueue
-	joinQueue *readQueue
+	readQueue *ReadQueue
+	joinQueue *ReadQueue
 	stripes   [stripeCount]stripe
 
 	contact    atomic.Pointer[storeContact]
@@ -94,8 +94,8 @@ type stripe struct {
 // New returns an empty view. The caller must call Run.
 func New(config Config) *View {
 	view := &View{
-		store: config.Store, readQueue: newReadQueue(maxConcurrentReads), joinQueue: newReadQueue(runtime.GOMAXPROCS(0)),
-		peers: config.Peers, peerQueue: newReadQueue(maxConcurrentReads), rangeReads: rangeReadCounter{seed: maphash.MakeSeed()},
+		store: config.Store, readQueue: NewReadQueue(maxConcurrentReads), joinQueue: NewReadQueue(runtime.GOMAXPROCS(0)),
+		peers: config.Peers, peerQueue: NewReadQueue(maxConcurrentReads), rangeReads: rangeReadCounter{seed: maphash.MakeSeed()},
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
 	for offset := range view.stripes {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -47,14 +47,14 @@ type poller[Value any] struct {
 	lifetime               context.Context
 }
 
-// loadQueue runs at most maxSourceCalls loads at once.
+// loadQueue runs at most maxSourceCalls loads at once. Clients take turns.
 type loadQueue struct {
 	// loadCount includes the loads that wait for calls.
 	loadCount atomic.Int64
-	calls     *semaphore.Weighted
+	calls     *storeview.ReadQueue
 }
 
-func newLoadQueue() *loadQueue { return &loadQueue{calls: semaphore.NewWeighted(maxSourceCalls)} }
+func newLoadQueue() *loadQueue { return &loadQueue{calls: storeview.NewReadQueue(maxSourceCalls)} }
 
 // observation is the result of one call of the source.
 type observation[Value any] struct {
@@ -118,7 +118,7 @@ func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time
 	if state.loaded == nil && (timeout > 0 || queue.loadCount.Load() < maxSourceCalls) {
 		queue.loadCount.Add(1)
 		state.loaded, state.startedAt = make(chan struct{}), time.Now()
-		go p.runLoad(strings.Clone(id), state, queue)
+		go p.runLoad(strings.Clone(id), state, queue, storeview.Flow{ID: storeview.GetFlow(ctx).ID})
 	}
 	loaded, remaining := state.loaded, timeout-time.Since(state.startedAt)
 	state.mutex.Unlock()
@@ -140,14 +140,14 @@ func (p *poller[Value]) confirmValue(ctx context.Context, id string, observed *o
 }
 
 // runLoad ends after sourceTimeout, even though a call into a hung file system does not.
-func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQueue) {
+func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQueue, flow storeview.Flow) {
 	ctx, cancel := context.WithTimeout(p.lifetime, sourceTimeout)
 	defer cancel()
 	defer queue.loadCount.Add(-1)
 	results := make(chan observation[Value], 1)
-	if queue.calls.Acquire(ctx, 1) == nil {
+	if queue.calls.AcquirePermit(storeview.WithFlow(ctx, flow)) == nil {
 		go func() {
-			defer queue.calls.Release(1)
+			defer queue.calls.ReleasePermit()
 			if value, err := p.load(ctx, id, state.latest.Load().value); ctx.Err() == nil {
 				results <- observation[Value]{value: value, err: err}
 			}

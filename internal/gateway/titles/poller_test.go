@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -62,7 +63,23 @@ func TestUnknownTitlesDelayNoLoadOfAFoundTitle(t *testing.T) {
 }
 
 func TestUnknownTitlesDelayNoFirstLoad(t *testing.T) {
+	for _, flow := range []storeview.Flow{{}, {ID: 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			polled := newSaturatedPoller(t)
+			time.Sleep(time.Millisecond) // A load that gets the first free permit would otherwise end together with its timeout.
+			require.NoError(t, polled.reloadValue(storeview.WithFlow(t.Context(), flow), "new", 2*time.Second).err)
+		})
+	}
+}
+
+func TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient(t *testing.T) {
 	var symptom error
-	synctest.Test(t, func(t *testing.T) { symptom = newSaturatedPoller(t).reloadValue(t.Context(), "new", 2*time.Second).err })
+	synctest.Test(t, func(t *testing.T) {
+		polled := newSaturatedPoller(t)
+		for number := range 2 * maxSourceCalls {
+			time.AfterFunc(time.Millisecond, func() { polled.reloadValue(t.Context(), "later"+strconv.Itoa(number), time.Second) })
+		}
+		symptom = polled.reloadValue(t.Context(), "new", 3*time.Second).err
+	})
 	knownbug.Expect(t, symptom)
 }
