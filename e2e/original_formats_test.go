@@ -97,16 +97,14 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	command.Stdout = io.MultiWriter(t.Output(), &output)
 	command.Stderr = command.Stdout
 	require.NoError(t, command.Run())
-	for _, name := range []string{"seek_shows_neighbouring_frame", "canvas_has_limited_range"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var symptom error
-			if line := regexp.MustCompile("BUG " + name + ".*").FindString(output.String()); line != "" {
-				symptom = errors.New(line)
-			}
-			knownbug.Report(t, symptom)
-		})
-	}
+	t.Run("seek_shows_neighbouring_frame", func(t *testing.T) {
+		t.Parallel()
+		var symptom error
+		if line := regexp.MustCompile("BUG seek_shows_neighbouring_frame.*").FindString(output.String()); line != "" {
+			symptom = errors.New(line)
+		}
+		knownbug.Report(t, symptom)
+	})
 
 	for userAgent, expectedTrack := range map[string]string{
 		"AppleWebKit/537.36 Chrome/156.0 Safari/537.36": "original",

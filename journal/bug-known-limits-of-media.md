@@ -13,9 +13,9 @@
 | ASF from GStreamer is refused | `avenc_wmv2`, `avenc_wmav2` and `asfmux` | The file has its audio at 0 and its video at 1,000 h. The refusal names that duration |
 | MPEG-4 with B-frames and dropped frames in AVI plays one gap late | A filter that gives each frame the DTS of its own packet | It fixed that file, and made the same slides from x264 play late, so it was removed. AVI has no PTS, and the two encoders use other conventions. Both play as in a sequential decode |
 | Variable-rate MPEG-PS differs from a sequential decode | 40 s with large and with small frames | Large: no frame differs. Small: 195 of 1,000 frames are off by up to 21, and 108 in the sequential decode. The file has no times for them. Open |
-| A seek in Chromium shows a neighbouring frame | Eight seeks in an original with B-frames at 2 fps | Four showed the previous frame. Open: Chromium seeks by the sample durations that the remuxer writes. original-replacements.md has the failed attempts. `TestBrowsersPlayEveryFormatOfOriginal/seek_shows_neighbouring_frame` |
+| A seek in Chromium shows a neighbouring frame | Eight seeks in an original with B-frames at 2 fps | Four showed the previous frame. See bug-seek-shows-neighbouring-frame.md |
 | hls.js places segments of `--b-frames` two frames late | Four seeks at 25 fps | Each showed the right frame. Seeks to a segment boundary were not tried |
-| Firefox draws a full-range original to a canvas as limited range | Grey 40 | 28 in Firefox, and 40 in Chromium from the same bytes. Its screen was not checked, so it counts as open. No description of the range helped. `TestBrowsersPlayEveryFormatOfOriginal/canvas_has_limited_range` |
+| Firefox draws a full-range original to a canvas as limited range | Grey 40, in a window of Firefox 153 under Xvfb, as an original in hls.js and as the plain source file | Both have 40 on the screen and 28 on a canvas. In limited range, and on Chromium's canvas, both have 40. So only the browser's canvas is at fault, and no viewer sees it |
 
 Not tried again: skipped blocks in a still scene, which had 46 dB against the right frame.
 For segments of two x264 versions in a browser, see bug-mixed-x264-stops-firefox.md.

@@ -67,7 +67,6 @@ async function checkFrame(page, title, number, checksColor) {
     state.isReady && Math.abs(state.number - number) <= title.MaxSeekError && Math.abs(state.aspectRatio / title.AspectRatio - 1) < 0.01 &&
     (!checksColor || isExpectedColor(state.color)));
   if (shown.number !== number) console.log(`BUG seek_shows_neighbouring_frame: ${title.Name} shows frame ${shown.number}, expected ${number}`);
-  if (!isExpectedColor(shown.color)) console.log(`BUG canvas_has_limited_range: ${title.Name} has the colour ${shown.color}, expected ${EXPECTED_COLOR}`);
 }
 
 /** @param {number[]} color */
@@ -80,7 +79,7 @@ describe("formats of originals", { concurrency: 4 }, () => {
     for (const [player, browser] of /** @type {const} */ ([["hls.js", "Chromium"], ["Shaka", "Chromium"], ["hls.js", "Firefox"]])) {
       test(`${player} in ${browser} plays ${title.Name}`, async (testContext) => {
         const page = await (browser === "Firefox" ? createFirefoxPage : createPage)(testContext);
-        // Firefox draws all video to a canvas as if it had limited range.
+        // Firefox draws all video to a canvas as if it had limited range, a plain file too. Its screen is right.
         const checksColor = browser !== "Firefox" || !title.Name.startsWith("full-range");
         await openStockPlayer(page, player, `/v1/titles/${title.Name}/original.m3u8`);
         await waitForState(page, "a frame", (state) => state.isReady);
