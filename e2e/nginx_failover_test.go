@@ -81,6 +81,28 @@ func TestNginxLeavesASilentGatewayWithinTheMustDeadline(t *testing.T) {
 	requireMissingSegments(t, proxy, title, 100, time.Minute)
 }
 
+// This test is not parallel, because it requires the deadline of a must segment.
+func TestNginxMovesHeldRequestsFromASilentGateway(t *testing.T) {
+	cluster, proxy, title := startProxiedCluster(t, "--workers=1")
+	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGSTOP))
+	defer func() { require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGCONT)) }()
+	time.AfterFunc(300*time.Millisecond, func() {
+		_, _ = cluster.SignalNode("gateway-0", syscall.SIGSTOP), cluster.SignalNode("worker-0", syscall.SIGCONT)
+	})
+	requireMissingSegments(t, proxy, title, 0, demand.MustDeadline)
+}
+
+func TestNginxHoldsARequestBeyondItsLimitOfRedirects(t *testing.T) {
+	t.Parallel()
+	cluster, proxy, title := startProxiedCluster(t, "--workers=1")
+	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGSTOP))
+	time.AfterFunc(7*time.Second, func() { _ = cluster.SignalNode("worker-0", syscall.SIGCONT) })
+	url := proxy.BaseURL + title.Renditions[0].FormatSegmentURL(50) + "?session=" + sessions.MintedPrefix + "1"
+	result := sendRequest(t, http.MethodGet, url, nil)
+	require.Equal(t, http.StatusOK, result.Status)
+	require.Len(t, result.Header["Cache-Control"], 1, "nginx keeps this header of each redirect")
+}
+
 // startRelay forwards connections to target until cutLink is called.
 func startRelay(t *testing.T, target string) (address string, cutLink func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

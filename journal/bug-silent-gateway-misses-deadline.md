@@ -9,10 +9,13 @@
   once its segment is ready.
 - **Failed attempt:** the player first repeated it by restarting hls.js, which then chooses a rendition with whatever buffer is left. In one
   run of `TestBrowserPlaysTheDemo` it went to 360p; that cause comes from reading hls.js. It now replaces the request within the loader.
-- **Open:** a request that nginx has already passed to the gateway waits for up to 91 s, unless its client repeats it. That covers the
-  requests that are held when the gateway stops, and at times the first one after `fail_timeout`. nginx does not restart its read timer
-  within response headers, so a held request can have no heartbeat. Holding in a loop of authorizations was designed and not built: it
-  covers only encoded tracks, for 4 s because of nginx's limit of 10 redirects, and hides the wait from `Server-Timing` and the throughput estimate.
-- **Cost:** through nginx, each demand statement costs a request for `/healthz` too. A gateway that is 1 s behind loses its sessions for 2 s.
-- **Test:** `TestNginxLeavesASilentGatewayWithinTheMustDeadline` in e2e, `TestAuthorizationWithFailoverNeverOutlastsItsTimeout`,
+- **Second fix,** for a request that nginx had already passed on, which waited for up to 91 s. nginx does not restart its read timer within response
+  headers, so the gateway answers a held request every 0.5 s with an internal redirect, and nginx has a timeout of 1.3 s. The handler runs once through
+  all these polls, so originals, probes and `Server-Timing` are covered. That replaces the subrequest, except for a segment's authorization.
+  In ten runs with 16 held requests, none took over 3 s. A first version set `Cache-Control` on the redirects, which nginx adds to the response.
+- **Open:** nginx allows 10 internal redirects, so a request that has been held for 4 s has the long timeout again. So has one beyond 2,000 polls a second.
+  Polling in subrequests would reach 44 s, but each poll keeps its buffer until the request ends; it was not built. `long_hold_stays_on_silent_gateway` shows it.
+- **Cost:** up to 8 more exchanges for a held request. A cold segment with an encode wait of 1.74 s took 1.75 s. A gateway that is 0.8 s behind loses its sessions
+  for 2 s. At SIGTERM, its held requests move to another gateway, or fail if there is none.
+- **Test:** `TestNginxLeavesASilentGatewayWithinTheMustDeadline` and `TestNginxMovesHeldRequestsFromASilentGateway` in e2e, package longpoll, `TestAuthorizationWithFailoverNeverOutlastsItsTimeout`,
   `TestViewerLeavesFailedGateway`, and the two tests of "a request without a response" in web/test/recovery.test.js.

@@ -189,7 +189,7 @@ func TestSegmentsBeingSentPermitLittleGarbage(t *testing.T) {
 	t.Setenv("GOGC", "")
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	budget := sendbudget.New(1 << 30)
-	defer budget.EndTransfer(budget.StartTransfer(make([]byte, 256<<20), nil))
+	defer budget.EndTransfer(budget.StartTransfer(make([]byte, 256<<20)))
 	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		go paceCollector(t.Context(), func() int64 { return 0 }, budget)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/coalesce"
+	"github.com/dimora/playhead/internal/gateway/longpoll"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -51,7 +52,7 @@ func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.L
 	requestContext, failRequests := context.WithCancelCause(context.Background())
 	defer failRequests(errDraining)
 	server := &http.Server{
-		Handler: refuseLongRedirects(handler), ReadHeaderTimeout: readHeaderTimeout,
+		Handler: longpoll.WrapHandler(refuseLongRedirects(handler)), ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout: transferTimeout, WriteTimeout: transferTimeout,
 		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		BaseContext: func(net.Listener) context.Context { return requestContext },

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,7 +39,7 @@ func GetConnection(request *http.Request) *net.TCPConn {
 // DescribeConnection returns when the connection of request was accepted, and whether an earlier request called WriteBody.
 func DescribeConnection(request *http.Request) (acceptedAt time.Time, hasSentBody bool) {
 	if wrapped, isWrapped := request.Context().Value(contextKey{}).(*connection); isWrapped {
-		return wrapped.acceptedAt, wrapped.hasSentBody
+		return wrapped.acceptedAt, wrapped.hasSentBody.Load()
 	}
 	return time.Time{}, false
 }
@@ -52,7 +53,8 @@ func WriteBody(writer http.ResponseWriter, request *http.Request, body []byte) e
 	}
 	buffer := bufferPool.Get().(*[maxDeferredBytes]byte)
 	defer bufferPool.Put(buffer)
-	wrapped.deferred, wrapped.hasSentBody = buffer[:0], true
+	wrapped.deferred = buffer[:0]
+	wrapped.hasSentBody.Store(true)
 	_, err := writer.Write(body)
 	return cmp.Or(err, http.NewResponseController(writer).Flush(), wrapped.flushDeferred(nil))
 }
@@ -71,7 +73,7 @@ func (l listener) Accept() (net.Conn, error) {
 type connection struct {
 	*net.TCPConn
 	acceptedAt  time.Time
-	hasSentBody bool
+	hasSentBody atomic.Bool
 	// deferred is empty but not nil if the next write is to be deferred, and then holds its bytes.
 	deferred []byte
 }

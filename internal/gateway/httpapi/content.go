@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/coalesce"
+	"github.com/dimora/playhead/internal/gateway/longpoll"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -52,11 +53,13 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 		return err
 	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.
-	transfer := s.SendBudget.StartTransfer(object.Data, coalesce.GetConnection(c.request))
+	transfer := s.SendBudget.StartTransfer(object.Data)
 	if transfer == nil {
 		return overBudgetError{byteCount: int64(len(object.Data))}
 	}
 	defer s.SendBudget.EndTransfer(transfer)
+	openRequest := longpoll.StartResponse(c.request)
+	s.SendBudget.SetConnection(transfer, coalesce.GetConnection(openRequest))
 
 	header := c.writer.Header()
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges
@@ -68,13 +71,13 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {
 		// http.ServeContent would copy the body through a 32 KB buffer, with one system call for each part.
 		header["Content-Length"] = object.ContentLength
-		_ = coalesce.WriteBody(c.writer, c.request, object.Data)
+		_ = coalesce.WriteBody(c.writer, openRequest, object.Data)
 	} else if requested := parsePlainRange(c.request); requested.Length > 0 && requested.Offset < object.Size {
 		end := min(requested.Offset+requested.Length, object.Size)
 		header["Content-Range"] = []string{fmt.Sprintf("bytes %d-%d/%d", requested.Offset, end-1, object.Size)}
 		header["Content-Length"] = []string{strconv.Itoa(end - requested.Offset)}
 		c.writer.WriteHeader(http.StatusPartialContent)
-		_ = coalesce.WriteBody(c.writer, c.request, object.Data[requested.Offset-object.Offset:end-object.Offset])
+		_ = coalesce.WriteBody(c.writer, openRequest, object.Data[requested.Offset-object.Offset:end-object.Offset])
 	} else if err := serveConditionally(c, object); err != nil {
 		return err
 	}

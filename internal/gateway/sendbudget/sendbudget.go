@@ -54,8 +54,8 @@ func New(maxBytes int64) *Budget {
 }
 
 // StartTransfer returns nil if body does not fit. The caller must otherwise call EndTransfer.
-func (b *Budget) StartTransfer(body []byte, connection *net.TCPConn) *Transfer {
-	transfer := &Transfer{body: body, connection: connection}
+func (b *Budget) StartTransfer(body []byte) *Transfer {
+	transfer := &Transfer{body: body}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.transferCounts[unsafe.SliceData(body)] == 0 {
@@ -67,6 +67,13 @@ func (b *Budget) StartTransfer(body []byte, connection *net.TCPConn) *Transfer {
 	b.transferCounts[unsafe.SliceData(body)]++
 	b.transfers[transfer] = struct{}{}
 	return transfer
+}
+
+// SetConnection names the connection that is closed if transfer stalls.
+func (b *Budget) SetConnection(transfer *Transfer, connection *net.TCPConn) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	transfer.connection = connection
 }
 
 // EndTransfer releases a result of StartTransfer.

@@ -24,7 +24,8 @@ func startSending(t *testing.T, budget *Budget, readBytes int64) (net.Conn, <-ch
 	server, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	body, results := make([]byte, bodyBytes), make(chan error, 1)
-	transfer := budget.StartTransfer(body, server)
+	transfer := budget.StartTransfer(body)
+	budget.SetConnection(transfer, server)
 	require.NotNil(t, transfer)
 	go func() {
 		defer server.Close()
@@ -45,7 +46,7 @@ func TestStalledClientsYieldAndASlowOneFinishes(t *testing.T) {
 	slowClient, slow := startSending(t, budget, 16<<10)
 	_, stopped := startSending(t, budget, 0)
 	_, trickling := startSending(t, budget, 10)
-	require.Nil(t, budget.StartTransfer([]byte{0}, nil))
+	require.Nil(t, budget.StartTransfer([]byte{0}))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
@@ -58,9 +59,9 @@ func TestStalledClientsYieldAndASlowOneFinishes(t *testing.T) {
 
 func TestSharedBodyCountsOnce(t *testing.T) {
 	budget, body := New(10), make([]byte, 10)
-	for _, transfer := range []*Transfer{budget.StartTransfer(body, nil), budget.StartTransfer(body, nil)} {
-		require.Nil(t, budget.StartTransfer([]byte{0}, nil))
+	for _, transfer := range []*Transfer{budget.StartTransfer(body), budget.StartTransfer(body)} {
+		require.Nil(t, budget.StartTransfer([]byte{0}))
 		budget.EndTransfer(transfer)
 	}
-	require.NotNil(t, budget.StartTransfer([]byte{0}, nil))
+	require.NotNil(t, budget.StartTransfer([]byte{0}))
 }

@@ -1,4 +1,4 @@
-"""A stock player's request that deploy/nginx.conf has passed to a gateway stays there when that gateway falls silent (P4).
+"""A request that a gateway has held for over 4 s behind deploy/nginx.conf stays there when that gateway falls silent.
 
 The control leaves the gateway running.
 """
@@ -11,7 +11,8 @@ import time
 import cluster_support as support
 
 SESSION_COUNT = 16
-MUST_DEADLINE_SECONDS = 3
+HOLD_SECONDS = 5
+DEADLINE_SECONDS = HOLD_SECONDS + 3
 
 
 def check() -> tuple[bool, str]:
@@ -21,7 +22,7 @@ def check() -> tuple[bool, str]:
         track = support.fetch_json(proxy_url, "/v1/titles/synthetic-1")["renditions"][0]
         support.fetch_body(proxy_url, support.format_segment_path(track, 0))
         worker_pid = cluster.nodes["worker-0"]["pid"]
-        # A pause of 0.3 s stands for an encode in progress.
+        # The pause stands for a queue of more urgent encodes.
         os.kill(worker_pid, signal.SIGSTOP)
         with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as pool:
             paths = [
@@ -29,13 +30,13 @@ def check() -> tuple[bool, str]:
                 for number in range(1, SESSION_COUNT + 1)
             ]
             results = [pool.submit(support.send_request, proxy_url, path, timeout=10) for path in paths]
-            time.sleep(0.3)
+            time.sleep(HOLD_SECONDS)
             if not support.IS_CONTROL:
                 os.kill(cluster.nodes["gateway-0"]["pid"], signal.SIGSTOP)
             os.kill(worker_pid, signal.SIGCONT)
             responses = [result.result() for result in results]
-        late_count = sum(response.status != 200 or response.duration > MUST_DEADLINE_SECONDS for response in responses)
-        return late_count > 0, f"{late_count} of {SESSION_COUNT} requests took more than {MUST_DEADLINE_SECONDS} s"
+        late_count = sum(response.status != 200 or response.duration > DEADLINE_SECONDS for response in responses)
+        return late_count > 0, f"{late_count} of {SESSION_COUNT} requests took more than {DEADLINE_SECONDS} s"
 
 
 support.run_script(check)
