@@ -68,6 +68,9 @@ func (r *run) logOperator(at time.Time, format string, arguments ...any) {
 
 // runOperatorCommand also collects the title versions that the operator has purged on purpose.
 func (i *injection) runOperatorCommand(ctx context.Context, arguments ...string) error {
+	if i.acceptsLoss && slices.Contains(arguments, "--unreadable") && i.restore.Restore.AcceptanceTime == 0 {
+		i.restore.Restore.AcceptanceTime = history.NewIntervalSince(time.Now()).Start
+	}
 	output, err := i.runCommand(ctx, arguments...)
 	if arguments[0] == "purge" && (i.acceptsLoss || arguments[1] != "--unreadable") {
 		for _, match := range purgedVersionPattern.FindAllStringSubmatch(output, -1) {
@@ -86,7 +89,7 @@ func withOperator(action func(*injection) error) faultKind {
 		defer cancel()
 		i.ctx = ctx
 		err := action(i)
-		for _, step := range []func() error{i.waitUntilHealthy, i.recordEndedVersions, i.verifyDurability, i.playColdSegments} {
+		for _, step := range []func() error{i.waitUntilHealthy, i.recordIssueTimes, i.verifyDurability, i.playColdSegments} {
 			if err == nil {
 				err = step()
 			}

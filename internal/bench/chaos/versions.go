@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"path"
 	"sync"
+	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/history"
 )
 
-// versionTransport adds the version of each title document to the keys of versions.
+// versionTransport stores in versions the history time at which it first sees the version of each title document.
 type versionTransport struct {
 	Transport http.RoundTripper
 	versions  *sync.Map
@@ -28,7 +30,7 @@ func (t versionTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	if title := new(client.Title); json.Unmarshal(body, title) == nil {
-		t.versions.Store(title.Version, nil)
+		t.versions.LoadOrStore(title.Version, history.NewIntervalSince(time.Now()).Start)
 	}
 	return response, nil
 }
@@ -45,11 +47,11 @@ func bufferBody(response *http.Response) ([]byte, error) {
 	return body, err
 }
 
-// recordEndedVersions must follow the acceptance of a loss at once, so that it lists no later version.
-func (i *injection) recordEndedVersions() error {
+func (i *injection) recordIssueTimes() error {
 	if i.acceptsLoss {
-		for version := range i.issuedVersions.Range {
-			i.restore.Restore.EndedVersions = append(i.restore.Restore.EndedVersions, version.(string))
+		i.restore.Restore.IssueTimeByVersion = map[string]float64{}
+		for version, issueTime := range i.issuedVersions.Range {
+			i.restore.Restore.IssueTimeByVersion[version.(string)] = issueTime.(float64)
 		}
 	}
 	return nil

@@ -198,15 +198,20 @@ func TestRestoreExcusesOnlyWhatFollowedItsBackup(t *testing.T) {
 
 func TestLossOfMostDisksEndsVersionsAndExcusesNoSecondOne(t *testing.T) {
 	loss, first := newRestore(2, 6, 8), newFetch(3, 3, 9, history.Fetch{Digest: "a"})
-	loss.Restore.IsLoss, loss.Restore.EndedVersions = true, []string{stream.Version}
+	loss.Restore.IsLoss, loss.Restore.AcceptanceTime = true, 7
+	loss.Restore.IssueTimeByVersion = map[string]float64{stream.Version: 1}
 	gone := history.Fetch{Request: history.Request{Code: "version_gone", Status: 410}}
 	requireVerdict(t, "P3", loss, first, newFetch(9, 9, 9, history.Fetch{Digest: "b"}))
 	requireVerdict(t, "", loss, first, newFetch(9, 9, 9, gone))
 	requireVerdict(t, "P5", loss, newFetch(4, 4, 9, gone))
 	requireVerdict(t, "P1", loss, newFetch(9, 9, 2, gone))
-	loss.Restore.EndedVersions = []string{"other"}
-	requireVerdict(t, "P5", loss, newFetch(9, 9, 9, gone))
-	requireVerdict(t, "P4", loss, newWait(20, 25))
+	requireVerdict(t, "", loss, newWait(20, 25))
+	// The second version was issued during the repair.
+	for _, issueTimes := range []map[string]float64{{"other": 1}, {stream.Version: 7.5}} {
+		loss.Restore.IssueTimeByVersion = issueTimes
+		requireVerdict(t, "P5", loss, newFetch(9, 9, 9, gone))
+		requireVerdict(t, "P4", loss, newWait(20, 25))
+	}
 }
 
 func TestDeadline(t *testing.T) {

@@ -25,8 +25,10 @@ type Restore struct {
 	BackupTime float64 `json:"backup_s"`
 	// IsLoss means that most disks were lost. That ends all earlier versions, so it excuses no second version of a segment.
 	IsLoss bool `json:"loss,omitempty"`
-	// EndedVersions holds the versions that gateways had issued when the loss was accepted.
-	EndedVersions []string `json:"ended_versions,omitempty"`
+	// AcceptanceTime is the start of the command that accepts the loss. Only versions that were issued before it have ended.
+	AcceptanceTime float64 `json:"acceptance_s,omitempty"`
+	// IssueTimeByVersion holds the time at which a client first received each version.
+	IssueTimeByVersion map[string]float64 `json:"issue_s_by_version,omitempty"`
 }
 
 // Withdrawals holds the purges and restores of a history, which are the only events that excuse a missing segment.
@@ -48,7 +50,8 @@ func (w *Withdrawals) AddEvent(event *Event) {
 // HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the version.
 func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
-		return event.Start <= at && slices.Contains(event.Restore.EndedVersions, stream.Version)
+		issueTime, wasIssued := event.Restore.IssueTimeByVersion[stream.Version]
+		return event.Start <= at && wasIssued && issueTime < event.Restore.AcceptanceTime
 	})
 }
 
