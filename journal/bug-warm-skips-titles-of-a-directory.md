@@ -7,8 +7,9 @@
 - **Fix:** `warm` sends `listing_id`. The gateway then answers from a scan that began after it first saw that ID, and fails for a directory that is
   unreadable, or empty since an unmount that it saw. `warm` encodes the other titles, names those directories and exits 1. Files whose status
   cannot be read are listed, and fail their look-up.
-- **Cost:** each run reads every directory again, and retries the first unavailable one for a minute. To a gateway that started after the
-  unmount, a bare mount point is an empty directory.
+- **Cost:** each run reads every directory again, and retries the first unavailable one for a minute.
+- **Gap,** found by another tester (a model): a disk or `--manifests` that was unmounted before the gateway started passed. The listing now fails where
+  a title's look-up would: `TestCheckDirectoryFailsForABareMountPoint`. So `warm` also names a directory that has never held a file, as `onboard` does.
 - **Test:** `TestUnreadableDirectoriesFailTheRunAfterTheOtherTitles` in internal/warm, `TestListingIDGivesAScanThatStartedLaterOrAnError` in
   internal/gateway/titleindex and `TestCheckDirectoryFailsOnlyWithoutPermission` in internal/source/objectstore.
 

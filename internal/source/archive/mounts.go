@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -74,6 +75,25 @@ func (c *Catalog) CheckDirectory(ctx context.Context, directory string) error {
 	}
 	for _, inspector := range c.listDirectories() {
 		if err := inspector.CheckDirectory(ctx, directory); err != nil {
+			return err
+		}
+	}
+	return c.checkBareMountPoint(ctx, directory)
+}
+
+// checkBareMountPoint fails if the look-up of a title would: of one in directory, or of the one whose chunks it holds.
+func (c *Catalog) checkBareMountPoint(ctx context.Context, directory string) error {
+	if c.sourceDirectory != nil && path.Base(directory) != "lost+found" {
+		if _, err := c.store.Stat(ctx, path.Join(directory, ".absent")); problem.GetCode(err) == problem.SourceUnavailable {
+			return err
+		}
+	}
+	if c.manifestDirectory == nil || directory == "" {
+		return nil
+	}
+	manifestName := directory + sealed.ManifestExtension
+	if _, err := c.manifests.Stat(ctx, manifestName); problem.GetCode(err) == problem.SourceUnavailable {
+		if names, listErr := sealed.ListWrittenChunks(ctx, c.store, manifestName); listErr != nil || len(names) > 0 {
 			return err
 		}
 	}

@@ -1,0 +1,27 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCheckDirectoryFailsForABareMountPoint(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.config.ManifestLocation = t.TempDir()
+	f.writeObject("plain/film.mp4", []byte("film"))
+	f.writeObject("chunked/playhead-aaaaaaaa-00000.age", []byte("chunk"))
+	for _, name := range []string{"disk", "lost+found"} {
+		require.NoError(t, os.Mkdir(filepath.Join(f.config.Location, name), 0o700))
+	}
+	catalog, err := Open(f.config)
+	require.NoError(t, err)
+	for _, name := range []string{"", "plain", "lost+found", "missing"} {
+		require.NoError(t, catalog.CheckDirectory(t.Context(), name))
+	}
+	for _, name := range []string{"disk", "chunked"} {
+		require.ErrorContains(t, catalog.CheckDirectory(t.Context(), name), "not mounted")
+	}
+}
