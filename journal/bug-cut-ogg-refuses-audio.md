@@ -4,12 +4,13 @@
 
 **Cause.** The muxer writes a negative granule position, which ffprobe reports as a start of 1e16 s. It overflowed into a negative `-analyzeduration`.
 
-**Fix.** That duration is at least 1 s. The video already held its first frame with a valid timestamp.
-The first second plays audio from before the cut, as a sequential decode does.
+A tester (a model) of the first fix, which only bounded that duration, found that second 0.5 played second 2.53 of the uncut file, instead of 4.8.
+ffmpeg times the first page of Vorbis and FLAC from 0. With Opus, the duration still overflowed.
 
-**Cost.** None.
+**Fix.** The probe starts all streams of such a file at the cut, and stores how many first frames to move before it.
+The video holds its first frame with a valid timestamp, which is the keyframe after the cut.
+Opus whose first page ends before the cut is refused, because ffmpeg 5.1 cannot demultiplex it.
 
-**Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`.
+**Cost.** One read of 282 bytes for each audio stream of such a file.
 
-**Open.** A tester (a model) of the fix found that second 0.5 plays second 2.53 of the uncut file, instead of 4.8. The likely cause is that packets with negative
-granule positions play from time 0. No fix was attempted. `TestCutOggPlaysNoAudioFromBeforeTheCut` is expected to fail.
+**Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`, `TestCutOggPlaysNoAudioFromBeforeTheCut`.

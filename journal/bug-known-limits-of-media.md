@@ -6,7 +6,7 @@
 |---|---|---|
 | Damaged MPEG-TS plays concealed frames | 40 packets dropped from 20 s of H.264 | 499 of 500 frames show the number of ffmpeg's sequential decode, in which 206 are damaged. That is the documented behaviour of a receiver |
 | Audio clicks where two recordings were joined | Two MP2 transport streams of a sweep | The level drops for 14 ms, and for 16 ms in the sequential decode. It is the priming of the second recording |
-| Subtitles in legacy encodings can be garbled | One short cue in each of six Windows code pages | All six were refused, with a warning that names the remedy. A package test repeats the misdetection with 60 equal cues. Its bytes are valid in two encodings, so only a tag in the file name can decide |
+| Subtitles in legacy encodings can be garbled | One short cue in each of six Windows code pages | All six were refused, with a warning that names the remedy. For 60 equal cues, see bug-romanian-subtitles-read-as-portuguese.md |
 | One cue point for two subtitles with the same start | `mkvinfo` on files of ffmpeg 5.1 and 7.1 | Does not occur: each subtitle has its own. TestSeekShowsTheLongerOfTwoSimultaneousSubtitles |
 | A long Matroska subtitle without cue points is missing after a seek | A cue of 38 s across 130 MB, with a short one within it | See bug-long-subtitle-without-cue-points.md |
 | WMA is 77 to 93 ms off, varying between segments | Pulses in 300 s of WMA and WMV, nine segments each | Does not vary: the 16 ms between segments are their offsets on the AAC frame grid. Audio-only WMA is a constant 46 ms late, as its timestamps state |
@@ -28,13 +28,13 @@ At ba66f2e they passed the seeds 41000 to 41199, and 41000 to 41099 of both othe
 
 ## Open
 
-Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_media_test.go or internal/media/subtitles.
+Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_media_test.go.
 
 | Limit | Why it stays |
 |---|---|
-| Silence that an earlier release stored for a chunk that is now lost; untimed frames in MPEG-PS; two code pages that fit | The readable bytes do not hold the answer |
+| Silence that an earlier release stored for a chunk that is now lost; untimed frames in MPEG-PS | The readable bytes do not hold the answer |
 | Samples of a review, of an MPEG stream or of frame rates miss something; displaced Matroska audio | A fix needs a read of the whole source. Not attempted |
-| A CEA-608 caption of over 32 s; an orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
+| An orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
 
 ## Further inputs
 

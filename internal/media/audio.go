@@ -12,8 +12,10 @@ type Audio struct {
 	// The first frame decoded after a seek ends at sample FramePhase + n*FrameStep,
 	// for an integer n. FrameStep is 0 if frames follow no such grid.
 	FrameStep, FramePhase int64
-	// TimestampScale, unless 0, corrects timestamps that are sums of rounded frame durations.
-	TimestampScale float64 `json:",omitempty"`
+	// Drifts, in order, corrects timestamps that are sums of rounded frame durations.
+	Drifts []TimestampDrift `json:",omitempty"`
+	// ffmpeg times the first MistimedFrameCount frames MistimedSampleOffset samples too late.
+	MistimedFrameCount, MistimedSampleOffset int64 `json:",omitempty"`
 	// CodecDelay is how much earlier than its timestamp in the index a frame is presented.
 	CodecDelay time.Duration `json:",omitempty"`
 	// FrameDuration is that of the shortest of the first frames.
@@ -25,6 +27,20 @@ type Audio struct {
 	Gains []StereoGain `json:",omitempty"`
 	// JoinsPrevious means that the stream holds a further channel of the track of the stream before it.
 	JoinsPrevious bool `json:",omitempty"`
+}
+
+// TimestampDrift is a range of uncorrected timestamps, within which they lose Rate seconds in each second.
+type TimestampDrift struct {
+	Start, End time.Duration
+	Rate       float64
+}
+
+// ComputeDrift returns the correction to add to timestamp.
+func (a *Audio) ComputeDrift(timestamp time.Duration) (total time.Duration) {
+	for _, drift := range a.Drifts {
+		total += time.Duration(drift.Rate * float64(max(min(timestamp, drift.End)-drift.Start, 0)))
+	}
+	return total
 }
 
 // StereoGain holds the weights of one source channel in the left and the right output channel.

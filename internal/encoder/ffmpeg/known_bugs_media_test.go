@@ -71,15 +71,6 @@ func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
 	expectSymptom(t, rate.Frames < 30*rate.Seconds, "the frame rate is %v, expected 30 fps", rate)
 }
 
-func TestCaptionOfOver32SecondsIsInAllItsSegments(t *testing.T) {
-	t.Parallel()
-	captions := writeTemporaryFile(t, "a.scc", []byte("Scenarist_SCC V1.0\n\n00:00:00:00\t9420 9452 4f4f 942f\n\n"+
-		"00:00:02:00\t8080\n\n00:00:50:00\t942c\n\n00:00:58:00\t8080\n\n"))
-	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
-	require.Contains(t, title.encodeCues(t, 12), "OO")
-	expectSymptom(t, !strings.Contains(title.encodeCues(t, 22), "OO"), "segment 22 lacks the caption")
-}
-
 func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
 	t.Parallel()
 	var joined []byte
@@ -133,26 +124,6 @@ func TestAVIWithZerosInItsIndexKeepsItsTimes(t *testing.T) {
 	expectSymptom(t, number != 100, "segment 2 starts with frame %d, expected 100", number)
 }
 
-func TestCutOggPlaysNoAudioFromBeforeTheCut(t *testing.T) {
-	t.Parallel()
-	// The tone ends 0.8 s before the cut.
-	whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=16 -f lavfi -i sine=d=3.5,apad=whole_dur=16 -g 64")
-	title := probeTitle(t, generateFile(t, "ogv", "-ss 4.3 -i %s -c copy", writeTemporaryFile(t, "whole.ogv", whole)))
-	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 0)))
-	expectSymptom(t, peak > 0.05, "segment 0 has a peak of %.2f, expected silence", peak)
-}
-
-func TestRawAC3WithTwoSampleRatesDoesNotDrift(t *testing.T) {
-	t.Parallel()
-	// Each part has 250 frames of 1,536 samples.
-	const options, partCount, partSamples = "-f lavfi -i sine=r=%d -frames:a 250 -b:a 32k", 100, 250 * 1536.0
-	data := slices.Concat(bytes.Repeat(generateFile(t, "ac3", options, 48000), partCount),
-		bytes.Repeat(generateFile(t, "ac3", options, 44100), partCount))
-	seconds, expected := probeTitle(t, data).Manifest.Duration.Seconds(), partCount*(partSamples/48000+partSamples/44100)
-	require.InDelta(t, expected, seconds, 1)
-	expectSymptom(t, seconds < expected-0.1, "the title lasts %.2f s, expected %.2f s", seconds, expected)
-}
-
 func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {
 	t.Parallel()
 	data := generateFile(t, "ts",
@@ -163,4 +134,10 @@ func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {
 	readBytes := title.file.readBytes.Load()
 	// The other reads of the probe take 1.2 times the size.
 	expectSymptom(t, readBytes >= title.file.Size()*3/2, "the probe reads %d bytes of a source of %d", readBytes, title.file.Size())
+}
+
+func TestLongCaptionOfALargePaddedTrackIsInAllItsSegments(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateLongCaption(t, true, "-s 640x400 -c:v rawvideo -pix_fmt uyvy422"))
+	expectSymptom(t, !strings.Contains(title.encodeCues(t, 74), "OO"), "segment 74 lacks the caption")
 }

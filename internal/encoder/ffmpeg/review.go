@@ -60,6 +60,7 @@ var defectChecks = [segment.ProbeRevision][]func(*review, context.Context) error
 		(*review).checkOutliers,
 		(*review).checkReorderedPauses,
 		(*review).checkLongCues,
+		(*review).checkLongCaptions,
 		(*review).checkPictureFormats,
 		(*review).checkOrientationChanges,
 		(*review).checkMPEG4Seeks,

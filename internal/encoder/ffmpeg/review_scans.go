@@ -15,7 +15,7 @@ import (
 func (r *review) checkProvisionalProbe(context.Context) error {
 	data, video := r.stored.data, r.stored.data.Description.Video
 	hasNewStreamField := func(stream *media.Stream) bool { return stream.IsCut || stream.HasUnreliableSeeks }
-	hasNewAudioField := func(audio *media.Audio) bool { return audio.TimestampScale != 0 }
+	hasNewAudioField := func(audio *media.Audio) bool { return audio.Drifts != nil || audio.MistimedFrameCount > 0 }
 	if r.storedManifest.IsProvisional && (data.Passages != nil || data.Patches != nil ||
 		slices.ContainsFunc(data.Description.ListMediaStreams(), hasNewStreamField) ||
 		slices.ContainsFunc(data.Description.Audio, hasNewAudioField) ||
@@ -49,6 +49,10 @@ var seekableCodecs = []string{"zmbv", "adpcm_g726"}
 
 // compareStreamBounds finds streams of which the stored probe has played other times than the source presents.
 func (r *review) compareStreamBounds(context.Context) error {
+	hasMistimedFrames := func(audio *media.Audio) bool { return audio.MistimedFrameCount > 0 }
+	if slices.ContainsFunc(r.current.data.Description.Audio, hasMistimedFrames) {
+		return newDefect("audio from before the cut of the source was played")
+	}
 	storedStreams := r.stored.data.Description.ListMediaStreams()
 	titleEnd := r.current.data.Description.Origin + r.currentManifest.Duration
 	for offset, stream := range r.current.data.Description.ListMediaStreams() {

@@ -150,3 +150,37 @@ func TestRawAC3ThatOnlyStartsAt44100HzIsNotScaled(t *testing.T) {
 	data := slices.Concat(generateFile(t, "ac3", options, 4, 44100), bytes.Repeat(generateFile(t, "ac3", options, 8, 48000), 100))
 	require.InDelta(t, 804, probeTitle(t, data).Manifest.Duration.Seconds(), 0.06)
 }
+
+func TestCutOggPlaysNoAudioFromBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	for codec, cuts := range map[string][]float64{"libvorbis": {2.8, 4.3}, "flac": {4.3}, "libopus": {2.8}} {
+		for _, cutSeconds := range cuts {
+			// The tone pauses from 0.6 s before the cut to 0.5 s after it.
+			whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=8 -f lavfi -i sine=d=8:r=48000 "+
+				"-af volume=0:enable='between(t,%f,%f)' -g 64 -c:a %s", cutSeconds-0.6, cutSeconds+0.5, codec)
+			title := probeTitle(t, generateFile(t, "ogv", "-ss %f -i %s -c copy", cutSeconds, writeTemporaryFile(t, "whole.ogv", whole)))
+			title.encodeWithInit(t, title.Manifest.Tracks[0].Track, 0)
+			samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 0))
+			toneIndex := slices.IndexFunc(samples, func(sample float32) bool { return sample > 0.05 })
+			// The granule positions that ffmpeg writes for FLAC are too high, which also lengthens the title.
+			expected := 0.5 + max(title.Manifest.Duration.Seconds()-(8-cutSeconds), 0)
+			require.InDelta(t, expected, 2*float64(toneIndex)/float64(len(samples)), 0.15, "%s cut at %v s", codec, cutSeconds)
+		}
+	}
+}
+
+func TestRawAC3WithTwoSampleRatesDoesNotDrift(t *testing.T) {
+	t.Parallel()
+	// Each part has 250 frames of 1,536 samples.
+	const options, partCount, partSamples = "-f lavfi -i %s=r=%d -ac 1 -frames:a 250 -b:a 32k", 50, 250 * 1536.0
+	for _, rates := range [][2]int{{48000, 44100}, {44100, 48000}} {
+		title := probeTitle(t, slices.Concat(bytes.Repeat(generateFile(t, "ac3", options, "anullsrc", rates[0]), partCount),
+			bytes.Repeat(generateFile(t, "ac3", options, "anullsrc", rates[1]), partCount),
+			generateFile(t, "ac3", options, "sine", rates[1])))
+		const toneStart, index = partCount * (partSamples/48000 + partSamples/44100), 417
+		require.InDelta(t, toneStart+partSamples/float64(rates[1]), title.Manifest.Duration.Seconds(), 0.03)
+		samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, index))
+		toneIndex := slices.IndexFunc(samples, func(sample float32) bool { return sample > 0.05 })
+		require.InDelta(t, toneStart, 2*(index+float64(toneIndex)/float64(len(samples))), 0.04, rates)
+	}
+}

@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -16,12 +13,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-)
-
-const (
-	// captionMargin covers the loading of a CEA-608 caption and the 16 s after which a television erases it.
-	captionMargin   = 32 * time.Second
-	maxCaptionBytes = 4 << 20
 )
 
 // listSubtitleTracks returns a track for each indexed text stream and then for each readable sidecar.
@@ -34,9 +25,9 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 			description.Warnings = append(description.Warnings, probe.FormatSubtitleWarning(stream.Index, stream.Codec))
 			continue
 		}
-		if stream.Codec == subtitles.CodecCEA608 && stream.End-stream.Start > captionMargin {
+		if stream.Codec == subtitles.CodecCEA608 && stream.End-stream.Start > captionMargin && file.Size() > maxCaptionContextBytes {
 			description.Warnings = append(description.Warnings,
-				fmt.Sprintf("a caption of subtitle stream %d (CEA-608) can be missing after its first %s", stream.Index, captionMargin))
+				fmt.Sprintf("a caption of subtitle stream %d (CEA-608) can be missing after %s of padding", stream.Index, captionMargin))
 		}
 		description.Subtitles = append(description.Subtitles, stream)
 		tracks = append(tracks, segment.TrackInfo{Language: stream.Language, Label: stream.Label, Roles: stream.Roles})
@@ -103,29 +94,4 @@ func (r *titleReader) decodeTextPackets(timeRange media.TimeRange) (cues []subti
 		cues = append(cues, subtitles.Cue{Start: start - origin, End: end - origin, Text: text})
 	}
 	return cues, nil
-}
-
-func (r *titleReader) decodeCaptions(
-	ctx context.Context, runner *process.Runner, timeRange media.TimeRange,
-) ([]subtitles.Cue, error) {
-	timeRange.Start, timeRange.End = timeRange.Start-captionMargin, timeRange.End+captionMargin
-	reader := container.NewReader(r.source)
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
-	if err != nil || len(excerpt.Samples) == 0 {
-		return nil, err
-	}
-	in := input.NewExcerptInput(excerpt, reader, timeRange, func([]byte) bool { return false })
-	command := process.Command{
-		Arguments: slices.Concat([]string{"-copyts"}, in.Command.Arguments, []string{"-f", "srt", "pipe:1"}), Feed: in.Command.Feed,
-	}
-	output, err := runner.ReadOutput(ctx, command, maxCaptionBytes)
-	if err != nil || len(output) == 0 {
-		return nil, err
-	}
-	cues, err := subtitles.ParseCaptions(output)
-	shift := in.TimestampOffset - r.data.Description.Origin
-	for index, cue := range cues {
-		cues[index].Start, cues[index].End = cue.Start+shift, cue.End+shift
-	}
-	return cues, err
 }

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -47,9 +48,6 @@ func TestSubtitlesBecomeWebVTT(t *testing.T) {
 		require.Equal(t, name == "sidecar", len(title.Manifest.Tracks) == 2, name)
 		const secondCue = "00:00:01.500 --> 00:00:03.250\n<i>più</i> &amp; more\nline\n\n"
 		for index, expected := range []string{"00:00:00.500 --> 00:00:01.000\nfirst\n\n" + secondCue, secondCue, ""} {
-			if name == "mov_text" {
-				expected = strings.ReplaceAll(expected, "<i>più</i>", "più")
-			}
 			require.Equal(t, expected, title.encodeCues(t, uint32(index)), name)
 		}
 	}
@@ -89,9 +87,10 @@ func TestClosedCaptionTrackBecomesWebVTT(t *testing.T) {
 		"00:00:00:00\t9420 9452 4f4f 942f\n\n00:00:30:00\t942c\n\n"+
 		"00:00:50:00\t9420 9420 9452 9452 4fcb 942f 942f\n\n00:00:55:00\t942c 942c\n\n00:00:58:00\t8080\n\n"))
 	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
-	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "can be missing after its first 32s")
 	require.Equal(t, "00:00:00.000 --> 00:00:30.000\nOO\n\n", title.encodeCues(t, 0))
 	require.Equal(t, "00:00:50.000 --> 00:00:55.000\nOK\n\n", title.encodeCues(t, 27))
+	_, err := title.reviewOldestProbe(t)
+	require.NoError(t, err)
 }
 
 func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
@@ -146,4 +145,35 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, title.NeedsAudit)
 	require.Equal(t, longCue, title.encodeCues(t, 4))
+}
+
+// generateLongCaption returns a source with a caption from 1 s to 150 s. A padded track has 5 samples a second.
+func generateLongCaption(t *testing.T, isPadded bool, videoOptions string) []byte {
+	text := []byte("Scenarist_SCC V1.0\n\n00:00:00:00\t9420 9452 4f4f\n\n00:00:01:00\t942f\n\n")
+	for index := 10; index == 10 || isPadded && index < 5*150; index++ {
+		text = fmt.Appendf(text, "00:%02d:%02d:%02d\t8080\n\n", index/300, index/5%60, index%5*6)
+	}
+	captions := writeTemporaryFile(t, "a.scc", append(text, "00:02:30:00\t942c\n\n00:02:38:00\t8080\n\n"...))
+	return generateFile(t, "mov", "-f lavfi -i color=s=64x64:r=1:d=160 -i %s -map 0 -map 1 -c:s copy %s", captions, videoOptions)
+}
+
+func TestCaptionOfOver32SecondsIsInAllItsSegments(t *testing.T) {
+	t.Parallel()
+	for _, isPadded := range []bool{false, true} {
+		title := probeTitle(t, generateLongCaption(t, isPadded, ""))
+		for _, index := range []uint32{0, 22, 40, 74} {
+			require.Equal(t, "00:00:01.000 --> 00:02:30.000\nOO\n\n", title.encodeCues(t, index), "segment %d", index)
+		}
+		require.Empty(t, title.encodeCues(t, 76))
+		_, err := title.reviewOldestProbe(t)
+		require.ErrorContains(t, err, "caption")
+	}
+}
+
+func TestTimedTextKeepsItsStyles(t *testing.T) {
+	t.Parallel()
+	const text = "né <i>très</i> <b>bold</b>\n<u>日本</u> <i><b>both</b></i>."
+	path := writeTemporaryFile(t, "a.srt", []byte("1\n00:00:00,500 --> 00:00:01,500\n"+text+"\n"))
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=s=64x64:d=2 -i %s -c:s mov_text", path))
+	require.Equal(t, "00:00:00.500 --> 00:00:01.500\n"+text+"\n\n", title.encodeCues(t, 0))
 }

@@ -106,7 +106,9 @@ func detectEncoding(data []byte, language string) encoding.Encoding {
 	for _, candidate := range candidates {
 		texts[string(convertToUTF8(sample, candidate))] = candidate
 	}
-	switch {
+	switch _, matchesDetectedLanguage := listLatinEncodings(sample, detectedLanguage, true); {
+	case len(texts) > 1 && !matchesDetectedLanguage:
+		return nil // The statistics of a language that lacks these letters cannot choose between code pages.
 	case detected != nil && (len(texts) > 1 || !slices.Contains(latinEncodings, detected)):
 		return texts[string(convertToUTF8(sample, detected))]
 	case len(texts) == 1 && (matchesLanguage || len(sample) >= minSampleBytes || candidates[0] == charmap.Windows1252):

@@ -31,7 +31,8 @@ func DecodePacket(codec string, packet []byte) (text string, err error) {
 		if len(packet) < 2 {
 			return "", nil
 		}
-		packet = packet[2:min(2+int(binary.BigEndian.Uint16(packet)), len(packet))]
+		end := min(2+int(binary.BigEndian.Uint16(packet)), len(packet))
+		packet = addStyleTags(packet[2:end], findStyleRecords(packet[end:]))
 	case "ass", "ssa":
 		const leadingFieldCount = 8
 		packet, convert = skipFields(packet, ",", leadingFieldCount), convertEventText

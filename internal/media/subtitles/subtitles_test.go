@@ -287,3 +287,12 @@ func TestUnknownCodePageIsAnError(t *testing.T) {
 		require.ErrorContains(t, err, "line 3 is not valid UTF-8")
 	}
 }
+
+func TestRomanianWithFewLettersIsNotTakenForPortuguese(t *testing.T) {
+	data := []byte(strings.Repeat("1\n00:00:01,000 --> 00:00:02,000\nBun\xE3 ziua.\n\n", 60))
+	_, err := DecodeFile(data, Tags{})
+	require.ErrorContains(t, err, "state its encoding")
+	text, err := DecodeFile(data, Tags{Language: "ro"})
+	require.NoError(t, err)
+	require.Contains(t, text, "Bună")
+}

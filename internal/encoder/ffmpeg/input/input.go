@@ -96,7 +96,7 @@ func ListSeekingInputs(
 ) []Input {
 	const minAnalysisBytes = 16_000_000
 	analysisBytes, analysisDuration := minAnalysisBytes+timeRange.Stream.StartOffset,
-		max(timeRange.Stream.Start-description.Start, 0)+time.Second // A negative Ogg granule position overflows the start.
+		max(timeRange.Stream.Start-description.Start, 0)+time.Second // Earlier probes stored an overflowed start for Ogg.
 	if description.IsMPEG() && timeRange.Stream.StartOffset > 0 {
 		analysisDuration = time.Second // source starts at that offset.
 	}

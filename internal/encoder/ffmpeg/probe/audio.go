@@ -2,8 +2,6 @@ package probe
 
 import (
 	"cmp"
-	"context"
-	"io"
 	"math"
 	"slices"
 	"strings"
@@ -59,33 +57,4 @@ func describeAudio(report *streamReport) *media.Audio {
 		audio.FrameStep, audio.FramePhase = step, phases[len(phases)/2]%step
 	}
 	return audio
-}
-
-// untimedAudioFormats have no timestamps, so ffmpeg adds up frame durations that it has rounded down to 90 kHz.
-var untimedAudioFormats = []string{"ac3", "eac3", "dts"}
-
-// computeTimestampScale returns Audio.TimestampScale.
-func computeTimestampScale(report *streamReport, audio *media.Audio, format string) float64 {
-	numerator, denominator := audio.FrameStep*report.TimeBase.denominator, audio.SampleRate*report.TimeBase.numerator
-	if !slices.Contains(untimedAudioFormats, format) || denominator == 0 || numerator < denominator || numerator%denominator == 0 {
-		return 0
-	}
-	return float64(numerator) / float64(numerator-numerator%denominator)
-}
-
-// confirmTimestampScale clears audio.TimestampScale if the middle of the source has another sample rate than its start.
-func (s Scanner) confirmTimestampScale(ctx context.Context, audio *media.Audio) error {
-	const sampleBytes = 64 << 10
-	if audio.TimestampScale == 0 {
-		return nil
-	}
-	offset := s.Source.Size() / 2
-	section := io.NewSectionReader(s.Source, offset, min(sampleBytes, offset))
-	middle, err := readHead(ctx, s.Runner, section, "-f", s.Description.Format)
-	if hasSeekFailed(err) {
-		return nil
-	} else if err == nil && len(middle.Streams) > 0 && middle.Streams[0].SampleRate != audio.SampleRate {
-		audio.TimestampScale = 0
-	}
-	return err
 }

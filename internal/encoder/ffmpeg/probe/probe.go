@@ -98,16 +98,15 @@ func describeHead(
 			}
 		case len(stream.frames) > 0:
 			audio := describeAudio(&stream)
-			audio.TimestampScale = computeTimestampScale(&stream, audio, description.Format)
-			if err := (Scanner{runner, source, description}).confirmTimestampScale(ctx, audio); err != nil {
-				return nil, err
-			}
 			head.markLateStream(&audio.Stream)
 			description.Audio = append(description.Audio, audio)
 		}
 	}
 	if len(description.ListMediaStreams()) == 0 {
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
+	}
+	if err := correctCutOgg(source, description); err != nil {
+		return nil, err
 	}
 	for _, stream := range description.ListMediaStreams() {
 		description.Start = min(description.Start, stream.Start.Round(time.Microsecond))

@@ -29,7 +29,8 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 	var intervals []string
 	streams := description.ListMediaStreams()
 	// In AVI, a seek loses only the palette.
-	canSeek := !streams[0].HasUnreliableSeeks || description.Format == "avi"
+	canSeek := !streams[0].HasUnreliableSeeks && !slices.Contains(untimedAudioFormats, description.Format) ||
+		description.Format == "avi"
 	for _, length := range tailLengths {
 		if canSeek && description.DeclaredDuration > length {
 			intervals = append(intervals, fmt.Sprintf("%f%%", (description.Start+description.DeclaredDuration-length).Seconds()))
@@ -49,9 +50,7 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 			continue
 		}
 		for _, audio := range description.Audio {
-			if audio.TimestampScale != 0 {
-				audio.End = time.Duration(float64(audio.End) * audio.TimestampScale)
-			}
+			audio.End += audio.ComputeDrift(audio.End)
 		}
 		// These demuxers stop at damage, or count no frames for it.
 		if end < minEnd && (description.Format == "ogg" || description.Format == "avi") {
@@ -76,7 +75,8 @@ func scanEnds(
 		"-of", "csv=p=0", "-read_intervals", interval, "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time")...)
 	ends, video := map[int]time.Duration{}, description.Video
 	return ends, runner.Run(ctx, command, func(output io.Reader) error {
-		lines := bufio.NewScanner(output)
+		lines, isUntimed := bufio.NewScanner(output), slices.Contains(untimedAudioFormats, description.Format)
+		var recorder driftRecorder
 		for lines.Scan() {
 			fields := strings.Split(lines.Text(), ",")
 			index, err := strconv.Atoi(fields[0])
@@ -90,6 +90,10 @@ func scanEnds(
 			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
 			if video != nil && index == video.Index && !video.MayBeInterlaced {
 				duration = max(duration, seconds(video.SourceFrameDuration-media.TimestampPrecision))
+			}
+			if isUntimed {
+				recorder.addPacket(time.Duration(timestamp), time.Duration(duration))
+				description.Audio[0].Drifts = recorder.drifts
 			}
 			if end, exists := ends[index]; !exists || time.Duration(timestamp+duration) > end {
 				ends[index] = time.Duration(timestamp + duration)

@@ -85,8 +85,11 @@ func (s audioSpan) buildFilter(in input.Input) string {
 func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	shift := s.sourceStart - s.countSamples(in.TimestampOffset)
 	filter := "asettb=1/sr"
-	if s.audio.TimestampScale != 0 {
-		filter += fmt.Sprintf(",asetpts=PTS*%.12f", s.audio.TimestampScale)
+	if s.audio.MistimedFrameCount > 0 && !in.MayStartLate {
+		filter += fmt.Sprintf(",asetpts='PTS-lte(st(0,ld(0)+1),%d)*%d'", s.audio.MistimedFrameCount, s.audio.MistimedSampleOffset)
+	}
+	if s.audio.Drifts != nil {
+		filter += "," + s.buildDriftFilter(in)
 	}
 	if slices.Contains(mpegAudioCodecs, s.audio.Codec) {
 		filter += "," + buildRateChangeFilter()
@@ -116,6 +119,20 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 		return fmt.Sprintf("%s,atrim=start_pts=%d:end_pts=%d", filter, start, max(s.countSamples(s.audio.End)-s.sourceStart, start))
 	}
 	return filter + ",atrim=start_pts=0"
+}
+
+// buildDriftFilter adds Audio.ComputeDrift to the timestamps. It is exact only near the span, which keeps it short.
+func (s audioSpan) buildDriftFilter(in input.Input) string {
+	timeRange := s.getTimeRange()
+	start, end := timeRange.Start-in.TimestampOffset-lateInputMargin, timeRange.End-in.TimestampOffset+lateInputMargin
+	start -= s.audio.ComputeDrift(start)
+	terms := []string{fmt.Sprintf("%.9f", s.audio.ComputeDrift(start).Seconds())}
+	for _, drift := range s.audio.Drifts {
+		if from := max(drift.Start, start); from < min(drift.End, end) {
+			terms = append(terms, fmt.Sprintf("%.12f*clip(T-%.9f,0,%.9f)", drift.Rate, from.Seconds(), (drift.End-from).Seconds()))
+		}
+	}
+	return "asetpts='PTS+round((" + strings.Join(terms, "+") + ")*SR)'"
 }
 
 // buildRateChangeFilter corrects the first MPEG audio frame after a change of the sample rate. ffmpeg 5.1 labels
