@@ -177,6 +177,10 @@ func TestPurgeOfUnwatchedTitlesKeepsPinnedOnes(t *testing.T) {
 	time.Sleep(1500 * time.Millisecond) // Watch times have a resolution of 1 s.
 	require.Regexp(t, `s~2F1.mp4 .*s/1.mp4\nPurged 1 title`, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms"))
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "--unwatched-for=1ms", "kept.mp4"), "Purged 0 title")
+	for _, condition := range []string{"--unwatched-for=0h", "--unwatched-for=1ns", "--segment-key="} {
+		flag, _, _ := strings.Cut(condition, "=")
+		require.Contains(t, runFailingProgram(t, "purge", location, condition, "kept.mp4"), flag+" is ")
+	}
 	require.Contains(t, runProgram(t, playheadPath, "purge", location, "kept.mp4"), "Purged 1 title")
 }
 

@@ -60,14 +60,17 @@ func newPurgeCommand() *cobra.Command {
 }
 
 func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
-	if o.unwatchedFor < 0 || (len(arguments) == 0 && !o.hasConditions()) {
+	if command.Flags().Changed("unwatched-for") && o.unwatchedFor < time.Microsecond {
+		return fmt.Errorf("--unwatched-for is %s, expected a positive duration of at least 1us", o.unwatchedFor)
+	}
+	if command.Flags().Changed("segment-key") && !keyring.IsKeyID(o.segmentKeyID) {
+		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
+	}
+	if len(arguments) == 0 && !o.hasConditions() {
 		return errors.New("name at least one title or directory, or give --unreadable, --segment-key or a positive --unwatched-for")
 	}
 	if o.includesUnnamedPacks && o.hasConditions() {
 		return errors.New("--unnamed-packs cannot be combined with --unreadable, --segment-key or --unwatched-for")
-	}
-	if o.segmentKeyID != "" && !keyring.IsKeyID(o.segmentKeyID) {
-		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
 	}
 	ids, err := o.parseTitles(arguments, newClusterLookup(command, store))
 	if err != nil {
