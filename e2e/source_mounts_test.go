@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -188,7 +187,7 @@ func TestDeletionShowsForAReplacedVersionWhileTheStoreCannotCommit(t *testing.T)
 	t.Parallel()
 	const id = "first~2Ffilm.mp4"
 	n := newMountNamespace(t)
-	replacedPath := n.playTitlesOfTwoDisks()[0]
+	paths := n.playTitlesOfTwoDisks()
 	n.runScript("ffmpeg -nostdin -y -v error -i film.mp4 -t 2 first/film.mp4")
 	n.restartCluster()
 	cluster := n.cluster
@@ -198,18 +197,9 @@ func TestDeletionShowsForAReplacedVersionWhileTheStoreCannotCommit(t *testing.T)
 	n.requireStatuses([]string{"/v1/titles/film.mp4"}, http.StatusOK, "added")
 	restartWithoutQuorum(t, cluster, func() { n.runScript("rm first/film.mp4; umount -l archive/second") })
 
-	var status int
-	for deadline := time.Now().Add(2 * statusRefreshTime); time.Now().Before(deadline); time.Sleep(serverPollInterval) {
-		if response, err := http.Head(cluster.Gateways[0] + replacedPath); err == nil && response.Body.Close() == nil {
-			status = response.StatusCode
-		}
-	}
-	var symptom error
-	if status == http.StatusOK {
-		symptom = fmt.Errorf("HEAD %s has status 200 after %s, expected 404", replacedPath, 2*statusRefreshTime)
-	}
-	t.Logf("the last status is %d", status)
-	knownbug.Report(t, symptom)
+	waitForNotFound(t, cluster.Gateways[0]+paths[0])
+	n.runScript("touch archive/second/README")
+	n.requireStatuses([]string{paths[1], paths[1]}, http.StatusOK, "unmounted")
 }
 
 // playTitlesOfTwoDisks returns the paths of a ready segment of archive/first/film.mp4, and of one of archive/second/film.mp4.

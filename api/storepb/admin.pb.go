@@ -405,7 +405,9 @@ type TitleSelector struct {
 	// ListEntries completes packed entries from the tables in the cold tier.
 	NeedsCompleteEntries bool `protobuf:"varint,5,opt,name=needs_complete_entries,json=needsCompleteEntries,proto3" json:"needs_complete_entries,omitempty"`
 	// Unless empty, the one title version to select.
-	Title         []byte `protobuf:"bytes,6,opt,name=title,proto3" json:"title,omitempty"`
+	Title []byte `protobuf:"bytes,6,opt,name=title,proto3" json:"title,omitempty"`
+	// A node that serves reads answers from its index, without a read barrier.
+	AcceptsStale  bool `protobuf:"varint,7,opt,name=accepts_stale,json=acceptsStale,proto3" json:"accepts_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *TitleSelector) GetTitle() []byte {
 		return x.Title
 	}
 	return nil
+}
+
+func (x *TitleSelector) GetAcceptsStale() bool {
+	if x != nil {
+		return x.AcceptsStale
+	}
+	return false
 }
 
 // RetentionPolicy lets the store purge titles by itself. The index holds it in this encoding.
@@ -777,14 +786,15 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\tNodeClock\x12 \n" +
 	"\funix_time_us\x18\x01 \x01(\x03R\n" +
 	"unixTimeUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\x83\x02\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xa8\x02\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
 	"\x16watched_before_unix_us\x18\x03 \x01(\x03R\x13watchedBeforeUnixUs\x12*\n" +
 	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\x124\n" +
 	"\x16needs_complete_entries\x18\x05 \x01(\bR\x14needsCompleteEntries\x12\x14\n" +
-	"\x05title\x18\x06 \x01(\fR\x05title\"\xa0\x01\n" +
+	"\x05title\x18\x06 \x01(\fR\x05title\x12#\n" +
+	"\raccepts_stale\x18\a \x01(\bR\facceptsStale\"\xa0\x01\n" +
 	"\x0fRetentionPolicy\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x10min_free_percent\x18\x02 \x01(\rR\x0eminFreePercent\x12(\n" +

@@ -170,7 +170,10 @@ func (s *server) ListEntries(selector *storepb.TitleSelector, stream storepb.Adm
 
 func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelector, visit func(index.Title) error) error {
 	var unapplied unappliedTitles
-	err := s.requireQuorum(ctx)
+	var err error
+	if !selector.AcceptsStale || !s.consensus.GetStatus().CanRead {
+		err = s.requireQuorum(ctx)
+	}
 	if err != nil && s.consensus.GetStatus().Blocker == replica.MajorityLost {
 		unapplied, err = s.findUnappliedTitles(ctx)
 	}

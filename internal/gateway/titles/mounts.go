@@ -167,7 +167,7 @@ func (r *Resolver) findKnownMounts(
 }
 
 // adoptRecordedMounts takes the recorded mounts of version for those of title id, unless a later version exists.
-// Unlike a listing, that works while the store cannot commit, as does the serving of version.
+// Unlike a listing, that needs no permit and no majority of the store, and neither does the serving of version.
 func (r *Resolver) adoptRecordedMounts(ctx context.Context, id string, version segment.TitleVersion) (isAdopted bool) {
 	if _, isKnown := r.mounts.byTitle.GetIfPresent(id); isKnown {
 		return false
@@ -209,6 +209,11 @@ func joinMounts(records []mountRecord) (mounts []source.Mount) {
 	return mounts
 }
 
+// appliedEntryLister is a store that lists a title while it cannot commit, as storeclient.Client does.
+type appliedEntryLister interface {
+	ListAppliedEntries(ctx context.Context, titleID string) ([]model.Entry, error)
+}
+
 // readExpectedMounts returns the recorded mounts of the versions of title id that are not replaced, deleted or excluded.
 func (r *Resolver) readExpectedMounts(
 	ctx context.Context, id string, excluded segment.TitleVersion,
@@ -220,6 +225,11 @@ func (r *Resolver) readExpectedMounts(
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
 	defer cancel()
 	entries, err := r.config.Store.ListEntries(ctx, id)
+	if lister, isLister := r.config.Store.(appliedEntryLister); isLister && err != nil {
+		if applied, appliedErr := lister.ListAppliedEntries(ctx, id); appliedErr == nil {
+			entries, err = applied, nil
+		}
+	}
 	counts := countEntries(entries)
 	for first, count := range counts {
 		version := first.Title

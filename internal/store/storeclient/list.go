@@ -2,6 +2,8 @@ package storeclient
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -22,6 +24,44 @@ func (c *Client) ListEntries(ctx context.Context, titleID string) ([]model.Entry
 		return nil, err
 	}
 	return c.collectEntries(ctx, &storepb.TitleSelector{TitleIds: []string{titleID}})
+}
+
+// ListAppliedEntries is ListEntries for a store that serves reads and cannot commit. It returns
+// the union of what a majority of the members have applied, which can lack the latest commits.
+func (c *Client) ListAppliedEntries(ctx context.Context, titleID string) ([]model.Entry, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type listing struct {
+		entries []model.Entry
+		err     error
+	}
+	members, selector := c.pool.GetMembers(), &storepb.TitleSelector{TitleIds: []string{titleID}, AcceptsStale: true}
+	listings := make(chan listing, len(members))
+	for _, member := range members {
+		go func() {
+			var result listing
+			callMember := func(_ context.Context, call func(storepb.AdminServiceClient) error) error {
+				return c.pool.CallNode(member, call)
+			}
+			addEntry := func(entry model.Entry) { result.entries = append(result.entries, entry) }
+			result.err = c.visitEntriesWith(ctx, callMember, selector, addEntry)
+			listings <- result
+		}()
+	}
+	entryByKey, answerCount := map[segment.Key]model.Entry{}, 0
+	for range members {
+		result := <-listings
+		if result.err != nil {
+			continue
+		}
+		for _, entry := range result.entries {
+			entryByKey[entry.Key] = entry
+		}
+		if answerCount++; 2*answerCount > len(members) {
+			return slices.Collect(maps.Values(entryByKey)), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %d of %d nodes list the title", ErrUnavailable, answerCount, len(members))
 }
 
 // ListCompleteEntries is ListEntries for one version, with all fields of packed entries. A node
