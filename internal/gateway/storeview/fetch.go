@@ -181,12 +181,14 @@ func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Ent
 	if err := v.readQueue.AcquirePermit(ctx); err != nil {
 		return stored, err
 	}
-	defer v.readQueue.ReleasePermit()
+	permit := &readPermit{view: v, key: key, queue: v.readQueue}
+	readContext := storeclient.WithPackedReadHook(ctx, func() error { return permit.moveToColdQueue(ctx) })
 	if entry != nil {
-		stored, err = v.store.Read(ctx, *entry)
+		stored, err = v.store.Read(readContext, *entry)
 	} else {
-		stored, err = v.store.Get(ctx, key)
+		stored, err = v.store.Get(readContext, key)
 	}
+	permit.finishRead(err)
 	switch {
 	case err == nil:
 		v.Counters.StoreReads.Add(1)

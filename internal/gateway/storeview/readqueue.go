@@ -132,7 +132,7 @@ func (q *ReadQueue) removeWaiterLocked(owner *flowQueue, element *list.Element) 
 
 // GetReadDelay returns the time for which the reads of playing viewers are queued. The backlog of a download tool does not count.
 func (v *View) GetReadDelay() time.Duration {
-	return max(v.readQueue.getDelay(), v.peerQueue.getDelay())
+	return max(v.readQueue.getDelay(), v.peerQueue.getDelay(), v.coldReads.getDelay())
 }
 
 func (q *ReadQueue) getDelay() time.Duration {

@@ -111,7 +111,10 @@ func (v *View) ReadForPeer(ctx context.Context, key segment.Key) (*Object, error
 		return object, nil
 	} else if err := title.WaitUntilSynchronized(ctx); err != nil {
 		return nil, err
-	} else if !key.Track.IsCopied() {
+	}
+	ctx, cancel := v.coldReads.limitPeerWait(ctx, key)
+	defer cancel()
+	if !key.Track.IsCopied() {
 		return title.fetchStored(ctx, key, func() error { return errNotShared })
 	}
 	return title.awaitFetch(ctx, fetchID{key, withoutRemux}, func(ctx context.Context) (*Object, error) {

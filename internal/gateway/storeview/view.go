@@ -75,6 +75,7 @@ type View struct {
 	watcher   Watcher
 	cache     *otter.Cache[segment.Key, *Object]
 	readQueue *ReadQueue
+	coldReads coldReads
 	joinQueue *ReadQueue
 	stripes   [stripeCount]stripe
 
@@ -98,6 +99,7 @@ func New(config Config) *View {
 		peers: config.Peers, peerQueue: NewReadQueue(maxConcurrentReads), rangeReads: rangeReadCounter{seed: maphash.MakeSeed()},
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
+	view.coldReads.queue, view.coldReads.countByKey = NewReadQueue(maxConcurrentReads), map[segment.Key]int{}
 	for offset := range view.stripes {
 		view.stripes[offset].titles = map[segment.TitleVersion]*Title{}
 	}

@@ -65,6 +65,7 @@ func (t *Tier) ReadObject(
 func (t *Tier) readPack(
 	ctx context.Context, packed model.Entry, skipsCache bool, useRow func(context.Context, tableRow) error,
 ) error {
+	reachability := t.reachability.Load()
 	err := t.callWhileReachable(ctx, readTimeout, func(ctx context.Context) error {
 		if err := t.concurrentReads.Acquire(ctx, 1); err != nil {
 			return err
@@ -79,8 +80,14 @@ func (t *Tier) readPack(
 		}
 		return err
 	})
-	if errors.Is(err, ErrDamaged) && t.isReferenced(packed) {
+	switch {
+	case err == nil:
+		t.failedReads.recordSuccess(packed.Pack.PackName)
+	case !t.isReferenced(packed):
+	case errors.Is(err, ErrDamaged):
 		t.damage.addEntry(packed)
+	case ctx.Err() == nil && reachability.Err() == nil:
+		t.failedReads.recordFailure(packed.Pack.PackName, err)
 	}
 	return err
 }

@@ -41,6 +41,7 @@ func (t *Tier) ListAdvice() (advice []string) {
 	}
 	for _, failure := range []*error{
 		new(context.Cause(t.reachability.Load())), t.locationFailure.Load(), t.uploadFailure.Load(), t.deletionFailure.Load(),
+		new(t.failedReads.getError()),
 	} {
 		if failure != nil && *failure != nil && !errors.Is(*failure, errUncheckedLocation) {
 			advice = append(advice, fmt.Sprintf("store node %d cannot use the cold tier: %v", t.ID, *failure))

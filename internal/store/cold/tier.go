@@ -85,6 +85,7 @@ type Tier struct {
 	// expectsMarker is storepb.ColdTierState.ExpectsMarker.
 	expectsMarker atomic.Bool
 	damage        damageQueue
+	failedReads   failedReads
 	// movingPacks is the set of the model.PackName values whose moves are in progress.
 	movingPacks sync.Map
 	// keptPacks is the set of the model.PackName values for which model.KeptPackMessage was logged.
@@ -203,6 +204,7 @@ func (t *Tier) runChecks(ctx context.Context) {
 				next.cancel(err)
 			}
 			t.reachability.Store(next)
+			t.failedReads.clearFailures() // The outage explains them.
 		}
 		checkedID, checkTime = tierID, time.Now()
 	}

@@ -14,9 +14,28 @@ import (
 // coldTierOutageTimeout is below the minute after which a worker abandons a publish.
 const coldTierOutageTimeout = 50 * time.Second
 
+type packedReadHookKey struct{}
+
+// WithPackedReadHook returns a context with which Get and Read call hook, in the caller's
+// goroutine, before they read from the cold tier. They fail with its error.
+func WithPackedReadHook(ctx context.Context, hook func() error) context.Context {
+	return context.WithValue(ctx, packedReadHookKey{}, hook)
+}
+
+// RunPackedReadHook calls the hook of WithPackedReadHook, if ctx has one.
+func RunPackedReadHook(ctx context.Context) error {
+	if hook, hasHook := ctx.Value(packedReadHookKey{}).(func() error); hasHook {
+		return hook()
+	}
+	return nil
+}
+
 // readPackedObject asks each node at most once. The nodes have retried already,
 // and waiting for an unavailable tier would occupy the gateway's permits for other reads.
 func (c *Client) readPackedObject(ctx context.Context, packed model.Entry) (Object, error) {
+	if err := RunPackedReadHook(ctx); err != nil {
+		return Object{}, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

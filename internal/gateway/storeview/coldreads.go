@@ -1,0 +1,89 @@
+package storeview
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+// coldPeerTimeout bounds the time for which a read from the cold tier holds a permit of another gateway's peerQueue.
+const coldPeerTimeout = 500 * time.Millisecond
+
+// coldReads holds the reads from the cold tier. They have their own permits, so that a stalled tier delays no other read.
+type coldReads struct {
+	queue *ReadQueue
+	// hasSucceeded is the outcome of the latest read.
+	hasSucceeded atomic.Bool
+
+	mutex      sync.Mutex
+	countByKey map[segment.Key]int
+}
+
+// addReads adds difference to the number of queued and running reads of key, and returns the sum.
+func (c *coldReads) addReads(key segment.Key, difference int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.countByKey[key] += difference; c.countByKey[key] == 0 {
+		delete(c.countByKey, key)
+	}
+	return c.countByKey[key]
+}
+
+// getDelay is 0 while the reads fail: their backlog is then no overload, and refusing other viewers would not end it.
+func (c *coldReads) getDelay() time.Duration {
+	if !c.hasSucceeded.Load() {
+		return 0
+	}
+	return c.queue.getDelay()
+}
+
+// limitPeerWait returns a context that ends with errNotShared if key waits for the cold tier after coldPeerTimeout.
+func (c *coldReads) limitPeerWait(ctx context.Context, key segment.Key) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(coldPeerTimeout, func() {
+		for c.addReads(key, 0) == 0 && wait.Sleep(ctx, coldPeerTimeout) == nil {
+			continue
+		}
+		cancel(errNotShared)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// readPermit is the permit of one read of key from the store.
+type readPermit struct {
+	view *View
+	key  segment.Key
+	// queue is nil while the read holds no permit.
+	queue *ReadQueue
+}
+
+func (p *readPermit) moveToColdQueue(ctx context.Context) error {
+	cold := &p.view.coldReads
+	cold.addReads(p.key, 1)
+	p.queue.ReleasePermit()
+	p.queue = nil
+	err := cold.queue.AcquirePermit(ctx)
+	if err == nil {
+		p.queue = cold.queue
+	}
+	return err
+}
+
+func (p *readPermit) finishRead(readErr error) {
+	if p.queue != p.view.readQueue {
+		p.view.coldReads.addReads(p.key, -1)
+	}
+	if p.queue == p.view.coldReads.queue {
+		p.view.coldReads.hasSucceeded.Store(readErr == nil)
+	}
+	if p.queue != nil {
+		p.queue.ReleasePermit()
+	}
+}
