@@ -92,3 +92,10 @@ func requireNoSecretIsVisible(t *testing.T, cluster *localcluster.Cluster) {
 		require.NotRegexp(t, "eyJhbGci|AGE-SECRET-KEY|PLAYHEAD-[A-Z]+-KEY|PRIVATE KEY", fmt.Sprint(node.Argv, string(log)))
 	}
 }
+
+func TestCertsSucceedsAfterAFullDisk(t *testing.T) {
+	t.Parallel()
+	newMountNamespace(t).runScript(`mkdir disk; mount -t tmpfs -o nr_blocks=1 disk disk; program='` + playheadPath + `'
+		if "$program" certs disk/tls; then exit 1; fi
+		cp -r disk/tls tls; "$program" certs tls`)
+}

@@ -36,6 +36,10 @@ machines and pass it as --tls-dir. Keep DIR/ca.key off those machines.`,
 				}
 				_, _ = fmt.Fprintf(command.OutOrStdout(), "--tls-dir %s is valid until %s\n",
 					filepath.Join(directory, name), time.Now().Add(lifetime).Format(time.DateOnly))
+				if added, _ := pki.ListAddedAuthorities(directory, name); len(added) > 0 { // Issue has just read the same files.
+					command.PrintErrf("%s also trusts another authority, until you remove it from that file.\n",
+						filepath.Join(directory, name, "ca.crt"))
+				}
 			}
 			return nil
 		},
