@@ -88,3 +88,17 @@ func TestOwnWriteIsNoConflict(t *testing.T) {
 		f.writeTitle(name, generateBytes(1, 10_000))
 	}
 }
+
+func TestRekeyWithoutManifestsReportsThatAnAgeFileMayBeAChunk(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.writeTitle("film/part-00.age", []byte("chunk"))
+	identityFile, recipient := createIdentity(t, false)
+	identities, err := sealed.LoadIdentities(append([]string{identityFile}, f.config.IdentityFiles...))
+	require.NoError(t, err)
+	var fileErr error
+	require.NoError(t, sealed.Rekeyer{
+		Source: f.writer.Store, Recipients: []age.Recipient{recipient}, Current: identities[0], OtherIdentities: identities[1:],
+		SuspectsOtherManifests: true, Parallelism: 1, OnFile: func(_ string, _ bool, err error) { fileErr = err },
+	}.Run(t.Context()))
+	require.ErrorContains(t, fileErr, "--manifests")
+}

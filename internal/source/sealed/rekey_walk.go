@@ -156,6 +156,9 @@ func (w *rekeyWalk) checkFiles(ctx context.Context, directory string, names []st
 		switch isCiphertext, err := w.checkAgeFile(ctx, name); {
 		case errors.Is(err, ErrNeedsReseal) && isOutlyingChunk(name):
 			w.reportFile(ctx, name, false, errListedChunk)
+		case errors.Is(err, ErrNeedsReseal) && w.SuspectsOtherManifests:
+			w.reportFile(ctx, name, false, fmt.Errorf("%w. If the cluster has --manifests, pass that first: "+
+				"the file may be a chunk, which must not be sealed in place", err))
 		case !errors.Is(err, ErrNotEncrypted):
 			w.reportFile(ctx, name, false, err)
 		case isCiphertext && !isOutlyingChunk(name) && strings.ContainsAny(path.Base(name), "0123456789"):
