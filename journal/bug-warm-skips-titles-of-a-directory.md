@@ -10,6 +10,7 @@
 - **Cost:** each run reads every directory again, and retries the first unavailable one for a minute.
 - **Gap,** found by another tester (a model): a disk or `--manifests` that was unmounted before the gateway started passed. The listing now fails where
   a title's look-up would: `TestCheckDirectoryFailsForABareMountPoint`. So `warm` also names a directory that has never held a file, as `onboard` does.
+  That fix recognized only the chunks of `seal`. Onboarded ones, such as `part-0.enc`, now count too, by their names.
 - **Test:** `TestUnreadableDirectoriesFailTheRunAfterTheOtherTitles` in internal/warm, `TestListingIDGivesAScanThatStartedLaterOrAnError` in
   internal/gateway/titleindex and `TestCheckDirectoryFailsOnlyWithoutPermission` in internal/source/objectstore.
 

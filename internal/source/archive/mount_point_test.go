@@ -13,15 +13,18 @@ func TestCheckDirectoryFailsForABareMountPoint(t *testing.T) {
 	f.config.ManifestLocation = t.TempDir()
 	f.writeObject("plain/film.mp4", []byte("film"))
 	f.writeObject("chunked/playhead-aaaaaaaa-00000.age", []byte("chunk"))
+	for _, name := range []string{"onboarded/part-0.enc", "slides/week.pdf", "slides/README", "plain/01.srt"} {
+		f.writeObject(name, []byte("data"))
+	}
 	for _, name := range []string{"disk", "lost+found"} {
 		require.NoError(t, os.Mkdir(filepath.Join(f.config.Location, name), 0o700))
 	}
 	catalog, err := Open(f.config)
 	require.NoError(t, err)
-	for _, name := range []string{"", "plain", "lost+found", "missing"} {
+	for _, name := range []string{"", "plain", "slides", "lost+found", "missing"} {
 		require.NoError(t, catalog.CheckDirectory(t.Context(), name))
 	}
-	for _, name := range []string{"disk", "chunked"} {
+	for _, name := range []string{"disk", "chunked", "onboarded"} {
 		require.ErrorContains(t, catalog.CheckDirectory(t.Context(), name), "not mounted")
 	}
 }

@@ -93,9 +93,24 @@ func (c *Catalog) checkBareMountPoint(ctx context.Context, directory string) err
 	}
 	manifestName := directory + sealed.ManifestExtension
 	if _, err := c.manifests.Stat(ctx, manifestName); problem.GetCode(err) == problem.SourceUnavailable {
-		if names, listErr := sealed.ListWrittenChunks(ctx, c.store, manifestName); listErr != nil || len(names) > 0 {
+		if c.mayHoldChunks(ctx, directory) {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayHoldChunks reports whether directory is unreadable, has a chunk of seal, or lists nothing and has a file named like a chunk.
+func (c *Catalog) mayHoldChunks(ctx context.Context, directory string) (hasChunkName bool) {
+	for entry, err := range c.store.ListDirectory(ctx, directory, objectstore.Entry{}) {
+		if err != nil || sealed.IsWrittenChunk(entry.Name) {
+			return true
+		}
+		stem := otherExtensionPattern.ReplaceAllString(trimAgeExtension(entry.Name), "")
+		hasChunkName = hasChunkName || chunkNamePattern.MatchString(stem)
+	}
+	for _, err := range c.ListDirectory(ctx, directory) {
+		return err != nil
+	}
+	return hasChunkName
 }
