@@ -13,6 +13,9 @@ import (
 
 var (
 	eventsSection = regexp.MustCompile(`(?im)^[ \t]*\[events\][ \t]*$`)
+	formatLine    = regexp.MustCompile(`(?im)^[ \t]*format:.*`)
+	// numericField matches the unused fields of an event that astisub rejects if they are empty or fractional.
+	numericField = regexp.MustCompile(`\bMargin[LRV]\b`)
 	// timingLine matches a timing line of SubRip or WebVTT up to its settings.
 	timingLine    = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
 	counterLine   = regexp.MustCompile(`^\s*\d+\s*$`)
@@ -35,6 +38,9 @@ func ParseFile(text string) ([]Cue, error) {
 		convert = convertWebVTTText
 	case eventsSection.MatchString(text):
 		events := text[eventsSection.FindStringIndex(text)[0]:]
+		events = formatLine.ReplaceAllStringFunc(events, func(line string) string {
+			return numericField.ReplaceAllString(line, "Name")
+		})
 		file, err = astisub.ReadFromSSAWithOptions(strings.NewReader(events), astisub.SSAOptions{})
 		convert = convertEventText
 	default:

@@ -30,7 +30,7 @@ var equivalentFiles = []string{
 		"2\n1:00:02,000 --> 1:00:03,000\n1 &lt; 2\n\nNOTE end\n",
 	"[Events]\nFormat: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n" +
 		"Dialogue: 0,0:00:01.50,0:00:02.00,Default,,0,0,0,,{\\i1}été{\\i0}\\N{\\pos(1,2)}b{\\p1}m 0 0 l 1 1\n" +
-		"Dialogue: 0,1:00:02.00,1:00:03.00,Default,,0,0,0,,1 < 2\n",
+		"Dialogue: 0,1:00:02.00,1:00:03.00,Default,,,,2.5,,1 < 2\n",
 	"[Script Info]\nPlayResX: none\n\n[Events]\nFormat: End, Start, Text\nComment: 0:00:09.00,0:00:08.00,note\n" +
 		"Dialogue: 0:00:02.00,0:00:01.50,{\\i1}été{\\i0}\\Nb\nDialogue: 1:00:03.00,1:00:02.00,1 < 2\n",
 }
