@@ -9,7 +9,8 @@
 - **Failed attempts:** comparing the totals; 97a6821 wrote a key twice if `--recipient` repeated it. Then comparing the numbers of unknown recipients.
   Independent testers (models) found that two new recipients replaced an existing one, and that `rekey -r NEW` skipped a manifest with one other recipient.
 - **Cost:** 50 bytes for each recipient of such a manifest. Whoever knows a public key can see that it is a recipient. A manifest without fingerprints is
-  rewritten once, and may then have two stanzas for one key, so a later rotation counts only the larger of its two groups of stanzas, with and without fingerprints.
+  rewritten once, and may then have two stanzas for one key, so the next rotation needs that key in `--identity` too, or a further `--recipient`.
+  Assuming such a repetition instead dropped an escrow key, as an independent tester (a model) showed.
   Single age files are never rewritten.
 - **Also fixed:** `seal` wrote headers of over 64 KiB, which no node reads. 43 post-quantum recipients suffice. It now fails.
 - **Tests:** `TestRekeyAddsARecipientToAManifestOfTheCurrentKey` and `TestRekeySucceedsOnlyIfTheAddedRecipientOpensTheManifest` in e2e,

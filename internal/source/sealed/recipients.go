@@ -47,7 +47,8 @@ func newRecipientError(foreignCount int) error {
 // counts, so that another recipient can replace a lost key.
 func (w Writer) checkRecipients(head []byte, identities []Identity) error {
 	if _, foreignCount := countStanzas(head, identities); foreignCount > w.countForeignRecipients(identities) {
-		return newRecipientError(foreignCount)
+		return fmt.Errorf("%w. A key that an earlier rekey added again counts twice, unless --identity has it too",
+			newRecipientError(foreignCount))
 	}
 	return nil
 }
@@ -114,7 +115,7 @@ func (w Writer) countForeignRecipients(identities []Identity) int {
 }
 
 // countStanzas returns the number of stanzas with the file key that one of identities opens, and of the other
-// recipients. A stanza without a fingerprint may have the recipient of one that addRecipients appended.
+// recipients. Each stanza without a fingerprint counts, although addRecipients may have repeated its recipient.
 func countStanzas(head []byte, identities []Identity) (ownCount, foreignCount int) {
 	foreignIDs, anonymousCount := map[string]bool{}, 0
 	for _, stanza := range listKeyStanzas(head, identities) {
@@ -127,7 +128,7 @@ func countStanzas(head []byte, identities []Identity) (ownCount, foreignCount in
 			foreignIDs[stanza.recipientID] = true
 		}
 	}
-	return ownCount, max(anonymousCount, len(foreignIDs))
+	return ownCount, anonymousCount + len(foreignIDs)
 }
 
 // keyStanza describes a stanza that holds the file key.

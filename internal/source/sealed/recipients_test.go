@@ -55,6 +55,9 @@ func TestRekeyKeepsTheRecipientsOfAManifestWithoutFingerprints(t *testing.T) {
 			}
 
 			rekeyer.Current, rekeyer.OtherIdentities, rekeyer.Recipients[0] = identities[3], identities[:1], recipients[3]
+			_, _, err = rekeyer.rekeyManifest(t.Context(), store, name)
+			require.ErrorContains(t, err, "2 keys that --identity lacks")
+			rekeyer.OtherIdentities = identities[:2]
 			_, isRewritten, err := rekeyer.rekeyManifest(t.Context(), store, name)
 			require.NoError(t, err)
 			require.True(t, isRewritten)
