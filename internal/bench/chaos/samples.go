@@ -9,14 +9,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
+	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	sampleInterval   = time.Second
 	samplesPerScrape = 5
+	cacheSizeGauge   = "playhead_gateway_cache_bytes"
+	// tcpEstablished is a socket state in /proc/net/tcp.
+	tcpEstablished = 1
 )
 
 var sampledCounters = []string{
@@ -32,6 +38,9 @@ func (n *node) recordSamples(ctx context.Context) {
 		sample := &history.Sample{Node: n.Name, PID: n.process.Load().Process.Pid}
 		if count%samplesPerScrape == 0 {
 			sample.Gauges = n.scrapeMetrics(ctx)
+			if n.Role == launcher.RoleGateway {
+				sample.CacheBytes, sample.ClientConnectionCount = sample.Gauges[cacheSizeGauge], countConnections(n.Address)
+			}
 			sample.Counters = maps.Clone(sample.Gauges)
 			maps.DeleteFunc(sample.Counters, func(name string, _ float64) bool { return !slices.Contains(sampledCounters, name) })
 			maps.DeleteFunc(sample.Gauges, func(name string, _ float64) bool { return checker.GaugeTolerances[name] == 0 })
@@ -43,6 +52,22 @@ func (n *node) recordSamples(ctx context.Context) {
 		previousDelays = delays
 		n.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Sample: sample})
 	}
+}
+
+// countConnections returns the number of established connections from the caller's network namespace to address,
+// or 0 if it is unknown. It counts the client's ends, so a socket that only the server retains is not among them.
+func countConnections(address string) (count int) {
+	files, err := procfs.NewFS("/proc/thread-self")
+	if err != nil {
+		return 0
+	}
+	sockets, _ := files.NetTCP()
+	for _, socket := range sockets {
+		if socket.St == tcpEstablished && fmt.Sprint(socket.RemAddr, ":", socket.RemPort) == address {
+			count++
+		}
+	}
+	return count
 }
 
 // readRunQueueDelays returns the total time for which each thread of a process was runnable but not running.

@@ -13,12 +13,14 @@ const (
 	// minTrendSeconds is the shortest life of a process in which a leak differs from caches that fill.
 	minTrendSeconds = 600
 	maxGrowthRatio  = 1.1
+
+	residentMemoryGauge = "process_resident_memory_bytes"
 )
 
 // GaugeTolerances holds the sampled gauges, and the growth that each may have beyond maxGrowthRatio.
-var GaugeTolerances = map[string]float64{"process_resident_memory_bytes": 8 << 20, "go_goroutines": 8, "process_open_fds": 8}
+var GaugeTolerances = map[string]float64{residentMemoryGauge: 8 << 20, "go_goroutines": 8, "process_open_fds": 8}
 
-// Trend is the resource use of one long-lived process.
+// Trend is the resource use of one long-lived process, as computeNetUsage defines it.
 type Trend struct {
 	Node  string `json:"node"`
 	Gauge string `json:"gauge"`
@@ -58,12 +60,21 @@ func computeTrend(events []*history.Event, gauge string) Trend {
 	for quarter := range trend.Medians {
 		var values []float64
 		for _, event := range events[quarter*length:][:length] {
-			values = append(values, event.Sample.Gauges[gauge])
+			values = append(values, computeNetUsage(event.Sample, gauge))
 		}
 		slices.Sort(values)
 		trend.Medians[quarter] = values[length/2]
 	}
 	return trend
+}
+
+// computeNetUsage returns gauge less the part that the load determines. A gateway's segment cache grows up to --cache-bytes,
+// and each connection that a client keeps alive after a burst takes a descriptor and a goroutine for 2 minutes.
+func computeNetUsage(sample *history.Sample, gauge string) float64 {
+	if gauge == residentMemoryGauge {
+		return sample.Gauges[gauge] - sample.CacheBytes
+	}
+	return sample.Gauges[gauge] - float64(sample.ClientConnectionCount)
 }
 
 func (c *checker) sumCounters() {
