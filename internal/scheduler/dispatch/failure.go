@@ -14,8 +14,8 @@ const (
 	maxAttempts = 3
 	// attemptDelay precedes the last attempt. The second one follows the first at once.
 	attemptDelay = 250 * time.Millisecond
-	// A segment whose failure is final is tried once more after mustRetryDelay if it
-	// is in a must window, and after farRetryDelay otherwise.
+	// A segment whose failure is final is tried once more after mustRetryDelay if it is in a must
+	// window, or in a soon window with a transient error, and after farRetryDelay otherwise.
 	mustRetryDelay = 5 * time.Second
 	farRetryDelay  = 5 * time.Minute
 	// Consecutive failures suspend a track's look-ahead work for minTrackBackoff, doubled up to maxBackoffDoublings times.
@@ -45,7 +45,7 @@ func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 		return f.failedAt + otherWorkerTimeout
 	case !f.isFinal:
 		return f.failedAt + time.Duration(f.attemptCount-1)*attemptDelay
-	case tier == demand.Must:
+	case tier == demand.Must, tier == demand.Soon && !problem.GetCode(f.err).IsPermanent():
 		return f.failedAt + mustRetryDelay
 	default:
 		return f.failedAt + farRetryDelay
@@ -58,7 +58,12 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	t.statistics.FailureCount++
-	failedTrack.resumesAt = t.now + minTrackBackoff<<min(failedTrack.failureCount, maxBackoffDoublings)
+	backoff := minTrackBackoff << min(failedTrack.failureCount, maxBackoffDoublings)
+	failedTrack.resumesAt[demand.Background] = t.now + backoff
+	if problem.GetCode(err) == problem.SourceUnavailable {
+		backoff = min(backoff, mustRetryDelay) // Such an attempt wastes no encode.
+	}
+	failedTrack.resumesAt[demand.Soon] = t.now + backoff
 	failedTrack.failureCount++
 	pending := failedTrack.ensurePending(index)
 	if pending.failure == nil {
@@ -88,6 +93,11 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	}
 }
 
+func (t *track) endBackoff() {
+	t.failureCount = 0
+	clear(t.resumesAt[:])
+}
+
 // sendKnownFailures reports the failed segments that a request of the viewer can
 // be waiting for: those in its must windows, and the first missing one of each soon window.
 func (t *leaseTable) sendKnownFailures(current *viewer) {
@@ -110,7 +120,11 @@ func (t *leaseTable) sendKnownFailures(current *viewer) {
 func (t *leaseTable) sendKnownFailure(current *viewer, demanded *track, index uint32) {
 	key := current.Title.Key(demanded.id, index)
 	pending := demanded.pending[index]
-	if pending != nil && pending.failure.getRetryTime(current.findTier(index)) > t.now && pending.failure.isFinal {
+	if pending == nil || pending.failure == nil || !pending.failure.isFinal {
+		return
+	}
+	tier := current.findTier(index)
+	if pending.failure.getRetryTime(tier) > t.now || tier == demand.Soon && demanded.resumesAt[tier] > t.now && !pending.isClaimed() {
 		t.effects.SendFailure(current.gateway, key, pending.failure.err)
 	}
 }

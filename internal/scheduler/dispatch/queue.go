@@ -144,8 +144,8 @@ func (c *cursor) computeOrderOffset() time.Duration {
 // failed, or at least window.End. If urgent is not nil, the claims that it passes
 // are promoted or split to meet that cursor's deadlines.
 func (q *workQueue) findClaimable(current *track, window demand.Window, urgent *cursor) uint32 {
-	if window.Tier != demand.Must && current.resumesAt > q.now {
-		q.titles.scheduleRescan(current.title, current.resumesAt)
+	if resumesAt := current.resumesAt[window.Tier]; resumesAt > q.now {
+		q.titles.scheduleRescan(current.title, resumesAt)
 		return window.End
 	}
 	index := current.ready.FindMissing(window.Start)

@@ -41,7 +41,7 @@ func (t *title) isProbeUndone() bool { return t.wasProbed && !t.hasManifest() }
 // restartWaits discards the failures and waits of the segments of a title that a new probe has made encodable again.
 func (d *Dispatcher) restartWaits(probed *title) {
 	for _, current := range probed.tracks {
-		current.resumesAt, current.failureCount = 0, 0
+		current.endBackoff()
 		for index, pending := range current.pending {
 			pending.failure, pending.enteredAt = nil, d.now
 			current.deleteIfUnused(index, pending)

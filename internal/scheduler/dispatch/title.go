@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -74,7 +75,7 @@ type track struct {
 	pending map[uint32]*pendingSegment
 	// failureCount counts consecutive failures, which suspend work outside must windows until resumesAt.
 	failureCount int
-	resumesAt    time.Duration
+	resumesAt    [demand.TierCount]time.Duration
 }
 
 type pendingSegment struct {
@@ -245,7 +246,10 @@ func (t *leaseTable) markReady(current *track, index uint32) {
 		return
 	}
 	delete(current.pending, index)
-	current.failureCount = 0
+	if current.resumesAt[demand.Background] > t.now {
+		t.titles.scheduleRescan(current.title, t.now)
+	}
+	current.endBackoff()
 	if pending.viewerCount > 0 && current.title.hasSnapshot {
 		if pending.isOverdue(t.now) && len(pending.leases) > 0 {
 			t.planner.recordLateSegment(pending.leases[0], index)

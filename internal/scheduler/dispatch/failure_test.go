@@ -1,0 +1,53 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+)
+
+var errUnavailable = problem.Errorf(problem.SourceUnavailable, "SlowDown")
+
+// failLookAhead fails every claim with err for 2 minutes, while a viewer's soon window holds the last segment.
+// The returned function restates that demand and requests a claim.
+func failLookAhead(t *testing.T, err error) (*schedulerHarness, func() []claim.Claim) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	stated := newDemand("a", segmentCount-10, 2)
+	stated.Windows = stated.Windows[1:]
+	stated.Windows[0].Start = segmentCount - 1
+	requestClaim := func() []claim.Claim { return append(h.stateDemand(1, stated), h.requestClaims(1)...) }
+	h.advanceTime(2*time.Minute, func() []claim.Claim {
+		for _, granted := range requestClaim() {
+			h.reportOutcome(granted, claim.Outcome{Kind: claim.Failed, Err: err})
+		}
+		return nil
+	})
+	h.failures = nil
+	require.Empty(t, requestClaim())
+	require.Equal(t, []error{err}, h.failures)
+	return h, requestClaim
+}
+
+func TestLookAheadIsRetriedSoonAfterATransientFailure(t *testing.T) {
+	for err, delay := range map[error]time.Duration{
+		errUnavailable: 5 * time.Second, problem.Errorf(problem.StoreFull, "full"): 52 * time.Second,
+	} {
+		t.Run(err.Error(), func(t *testing.T) {
+			h, requestClaim := failLookAhead(t, err)
+			require.NotEmpty(t, h.advanceTime(delay, requestClaim))
+		})
+	}
+}
+
+func TestASuccessEndsTheBackoffOfItsTrack(t *testing.T) {
+	h, requestClaim := failLookAhead(t, problem.Errorf(problem.StoreFull, "full"))
+	stated := newDemand("a", 0, 1)
+	stated.Windows[0].End = 1
+	h.completeClaim(requireClaims(t, "a:0", append(h.stateDemand(2, stated), h.requestClaims(1)...))[0], time.Second)
+	require.NotEmpty(t, h.advanceTime(5*time.Second, requestClaim))
+}
