@@ -64,6 +64,9 @@ func (n *node) configure(config Config, role string, ordinal int) error {
 	switch role {
 	case launcher.RoleWorker, launcher.RoleGateway:
 		n.Argv = append(n.Argv, config.listEncoderArguments(role)...)
+		if cacheBytes := config.getScenario().gatewayCacheBytes; cacheBytes > 0 && role == launcher.RoleGateway {
+			n.Argv = append(n.Argv, fmt.Sprint("--cache-bytes=", cacheBytes))
+		}
 	case launcher.RoleStore:
 		n.DataDir, n.disk = filepath.Join(config.Directory, n.Name), faultfs.NewDisk()
 		// Each start scrubs the disk, and a repair is complete only after that.

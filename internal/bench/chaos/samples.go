@@ -20,7 +20,6 @@ import (
 const (
 	sampleInterval   = time.Second
 	samplesPerScrape = 5
-	cacheSizeGauge   = "playhead_gateway_cache_bytes"
 	// tcpEstablished is a socket state in /proc/net/tcp.
 	tcpEstablished = 1
 )
@@ -39,7 +38,7 @@ func (n *node) recordSamples(ctx context.Context) {
 		if count%samplesPerScrape == 0 {
 			sample.Gauges = n.scrapeMetrics(ctx)
 			if n.Role == launcher.RoleGateway {
-				sample.CacheBytes, sample.ClientConnectionCount = sample.Gauges[cacheSizeGauge], countConnections(n.Address)
+				sample.ClientConnectionCount = countConnections(n.Address)
 			}
 			sample.Counters = maps.Clone(sample.Gauges)
 			maps.DeleteFunc(sample.Counters, func(name string, _ float64) bool { return !slices.Contains(sampledCounters, name) })

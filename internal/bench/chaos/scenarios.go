@@ -39,6 +39,8 @@ type scenario struct {
 	needsColdTier, fillsColdTier bool
 	// hasSourceDisk mounts a sourceDisk, and needs ffmpeg.
 	hasSourceDisk bool
+	// gatewayCacheBytes, unless it is 0, limits the segment cache so that it fills during the resource check's warm-up.
+	gatewayCacheBytes int
 }
 
 var scenarios = map[string]scenario{
@@ -60,7 +62,7 @@ var scenarios = map[string]scenario{
 		requiredPatch: patch.CommitHook, extendsLoad: true, needsColdTier: true,
 	},
 	"each-fault": {planRounds: planEachFault, waitsForRepair: true},
-	"soak":       {planRounds: planSoak, duration: 20 * time.Minute},
+	"soak":       {planRounds: planSoak, duration: 20 * time.Minute, gatewayCacheBytes: 4 << 20},
 	"no-faults":  {planRounds: func(Config, *rand.Rand) []round { return nil }, duration: 40 * time.Second},
 	"destroy-minority": {
 		planRounds: planDestruction, duration: 45 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,

@@ -257,17 +257,17 @@ func TestResourcesAndRecovery(t *testing.T) {
 	requireVerdict(t, "recovery", history.Event{Failure: &history.Failure{Promise: checker.Recovery}})
 }
 
-func TestCacheAndClientConnectionsHideNoLeak(t *testing.T) {
+func TestClientConnectionsHideNoLeak(t *testing.T) {
 	// The leaks, in units per second, barely exceed the tolerances.
 	for _, leakRates := range []map[string]float64{
 		nil, {"process_resident_memory_bytes": 24 << 10}, {"go_goroutines": 0.045}, {"process_open_fds": 0.02},
 	} {
 		var events []history.Event
 		for seconds := 0.0; seconds < 1200; seconds += 5 {
-			sample := &history.Sample{Node: "gateway-0", CacheBytes: seconds * 120e3, ClientConnectionCount: 20 + 70*int(seconds/900)}
+			sample := &history.Sample{Node: "gateway-0", ClientConnectionCount: 20 + 70*int(seconds/900)}
 			connectionCount := float64(sample.ClientConnectionCount)
 			sample.Gauges = map[string]float64{
-				"process_resident_memory_bytes": 50e6 + sample.CacheBytes,
+				"process_resident_memory_bytes": 50e6,
 				"go_goroutines":                 160 + connectionCount, "process_open_fds": 25 + connectionCount,
 			}
 			for gauge, rate := range leakRates {

@@ -68,11 +68,11 @@ func computeTrend(events []*history.Event, gauge string) Trend {
 	return trend
 }
 
-// computeNetUsage returns gauge less the part that the load determines. A gateway's segment cache grows up to --cache-bytes,
-// and each connection that a client keeps alive after a burst takes a descriptor and a goroutine for 2 minutes.
+// computeNetUsage returns gauge less the descriptor or the goroutine of each connection that a client holds open.
+// The idle connections of a burst of requests stay for 2 minutes.
 func computeNetUsage(sample *history.Sample, gauge string) float64 {
 	if gauge == residentMemoryGauge {
-		return sample.Gauges[gauge] - sample.CacheBytes
+		return sample.Gauges[gauge]
 	}
 	return sample.Gauges[gauge] - float64(sample.ClientConnectionCount)
 }

@@ -210,8 +210,6 @@ type Sample struct {
 	RunQueueSeconds float64 `json:"run_queue_s"`
 	// Gauges holds resource use, by Prometheus metric name.
 	Gauges map[string]float64 `json:"gauges,omitempty"`
-	// CacheBytes is the size of a gateway's segment cache.
-	CacheBytes float64 `json:"cache_bytes,omitempty"`
 	// ClientConnectionCount is the number of connections to a gateway that the load generator holds open.
 	ClientConnectionCount int `json:"client_connection_count,omitempty"`
 	// Counters holds the totals since the start of the process that show which paths a run has covered.
