@@ -32,6 +32,8 @@ type failure struct {
 	isFinal bool
 	// workers holds the workers that have failed since the last final failure.
 	workers []*worker
+	// retryHolder is the worker that got the latest retry.
+	retryHolder *worker
 	// awaitsOtherWorker reserves the segment for a worker that is not among them.
 	awaitsOtherWorker bool
 }
@@ -61,6 +63,7 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	backoff := minTrackBackoff << min(failedTrack.failureCount, maxBackoffDoublings)
 	failedTrack.resumesAt[demand.Background] = t.now + backoff
 	if problem.GetCode(err) == problem.SourceUnavailable {
+		held.holder.sourceFailureExpiresAt = t.now + faultRetention
 		backoff = min(backoff, mustRetryDelay) // Such an attempt wastes no encode.
 	}
 	failedTrack.resumesAt[demand.Soon] = t.now + backoff

@@ -1,11 +1,13 @@
 package dispatch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
@@ -50,4 +52,33 @@ func TestASuccessEndsTheBackoffOfItsTrack(t *testing.T) {
 	stated.Windows[0].End = 1
 	h.completeClaim(requireClaims(t, "a:0", append(h.stateDemand(2, stated), h.requestClaims(1)...))[0], time.Second)
 	require.NotEmpty(t, h.advanceTime(5*time.Second, requestClaim))
+}
+
+func TestStatusReportsOnlyAWorkersOwnSourceFailures(t *testing.T) {
+	for name, isSharedOutage := range map[string]bool{"one worker": false, "all workers": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newSchedulerHarness(t, dispatch.Config{})
+			failRead := func(granted claim.Claim) []claim.Claim {
+				outcome := claim.Outcome{ID: granted.ID, Key: getFirstKey(granted), Kind: claim.Failed, Err: errUnavailable}
+				return h.sendReport(h.holders[granted.ID], claim.Report{Outcomes: []claim.Outcome{outcome}})
+			}
+			if isSharedOutage {
+				h.reportSlots(2, claim.IdleSlack)
+				granted := h.stateDemand(1, newDemand("c", segmentCount-1, 1))[0]
+				failRead(granted)
+				h.completeClaim(requireClaims(t, "c:199", h.requestClaims(2))[0], time.Second)
+			}
+			for _, id := range []string{"a", "b"} {
+				h.reportSlots(2, -time.Minute)
+				h.reportSlots(1, claim.IdleSlack)
+				first := h.stateDemand(1, newDemand(id, segmentCount-1, 1))[0]
+				h.reportSlots(2, claim.IdleSlack)
+				h.completeClaim(requireClaims(t, id+":199", failRead(first))[0], time.Second)
+			}
+			status, _ := h.BuildStatus(func() {})
+			require.Equal(t, !isSharedOutage, slices.ContainsFunc(status.Nodes, func(node client.Node) bool {
+				return node.Detail == "fails where other workers succeed: SlowDown"
+			}))
+		})
+	}
 }

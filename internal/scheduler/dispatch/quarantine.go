@@ -21,6 +21,8 @@ type workerFaults struct {
 	lastErr  error
 	lastAt   time.Duration
 	duration time.Duration
+	// isSharedOutage means that the other worker's success can be due to the end of a source outage.
+	isSharedOutage bool
 }
 
 func (p *workerPool) recordWorkerFault(suspect *worker, err error) {
@@ -28,7 +30,7 @@ func (p *workerPool) recordWorkerFault(suspect *worker, err error) {
 	if p.now-faults.lastAt > faultRetention {
 		*faults = workerFaults{}
 	}
-	faults.count, faults.lastErr, faults.lastAt = faults.count+1, err, p.now
+	faults.count, faults.lastErr, faults.lastAt, faults.isSharedOutage = faults.count+1, err, p.now, false
 	if faults.count > 1 && !p.isQuarantined(suspect) && p.workers[suspect.id] != nil &&
 		len(p.quarantined) <= len(p.workers)/workersPerQuarantine {
 		faults.duration = min(max(2*faults.duration, minQuarantine), maxQuarantine)

@@ -61,6 +61,7 @@ func (t *leaseTable) pushRetries() {
 		if listed.failed.track.ready.Contains(listed.index) {
 			for _, suspect := range listed.failure.workers {
 				t.pool.recordWorkerFault(suspect, listed.failure.err)
+				suspect.faults.isSharedOutage = listed.failure.isSharedOutage(t.now)
 			}
 			return true
 		}
@@ -74,6 +75,11 @@ func (t *leaseTable) pushRetries() {
 			}
 		}
 	}
+}
+
+// isSharedOutage reports whether the source was recently unavailable to the worker of the retry too.
+func (f *failure) isSharedOutage(now time.Duration) bool {
+	return problem.GetCode(f.err) == problem.SourceUnavailable && f.retryHolder != nil && now < f.retryHolder.sourceFailureExpiresAt
 }
 
 // claimRetry gives requester a retry that it has not failed, and reports whether there is one.
@@ -105,6 +111,7 @@ func (r retry) buildCursor(now time.Duration) *cursor {
 
 func (t *leaseTable) planRetry(holder *worker, first *cursor, planned retry) claim.Claim {
 	first.track.pending[first.index].hasSplitFailed = true // A part could go to the worker that has failed.
+	planned.failure.retryHolder = holder
 	slack := planned.failed.Slack
 	if first.viewer.findTier(first.index) == demand.Must {
 		slack = min(slack, -planned.failed.Cost)

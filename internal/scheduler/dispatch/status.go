@@ -84,8 +84,10 @@ func (p *workerPool) describeWorker(w *worker) client.Node {
 	switch {
 	case w.silentTicks > urgentLeaseTicks && !node.IsHealthy:
 		node.Detail = "sends no heartbeats"
-	case p.isFaulty(w):
+	case p.isFaulty(w) && !w.faults.isSharedOutage:
 		node.IsHealthy, node.Detail = true, "fails where other workers succeed: "+w.faults.lastErr.Error()
+	case p.isQuarantined(w):
+		node.IsHealthy, node.Detail = true, w.sourceStall
 	case !node.IsHealthy:
 		node.IsRunning, node.Detail = true, client.DetailCannotPublish
 	default:

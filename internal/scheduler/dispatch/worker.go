@@ -58,6 +58,8 @@ type worker struct {
 	assignment          claim.Assignment
 	hasUnsentAssignment bool
 	node                timeheap.Node[*worker]
+	// sourceFailureExpiresAt is faultRetention after the worker's latest failed read of the source.
+	sourceFailureExpiresAt time.Duration
 }
 
 // ApplyReport handles a message from a worker. The first one on a connection must carry a registration.
