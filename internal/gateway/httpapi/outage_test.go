@@ -160,6 +160,33 @@ func TestSecondDeletionIsRecordedByAGatewayThatMissedTheReturn(t *testing.T) {
 	})
 }
 
+func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishSegment(0)
+		outdated := h.restartGateway()
+		outdated.catalog.revisions = map[string]string{}
+		for range 40 {
+			for _, pair := range [][2]*harness{{outdated, h}, {h, outdated}} {
+				pair[0].sendGet(formatTrackURL(film, "0.m4s"))
+				time.Sleep(10 * time.Second)
+				synctest.Wait()
+				for key, object := range maps.Clone(pair[0].store.objects) {
+					pair[1].store.publishObject(key, object.Data, object.IsSealed)
+				}
+			}
+		}
+		require.Contains(h, h.store.objects, film.Key(segment.TrackDeletions, 63))
+		require.NotContains(h, h.store.objects, film.Key(segment.TrackDeletions, 66))
+
+		h.catalog.setRevision(filmName, "")
+		time.Sleep(time.Minute)
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+		h = h.restartGateway()
+		h.startSourceOutage(h)
+		h.requireProblem(h.sendGet(formatTrackURL(film, "0.m4s")), 404, "title_not_found")
+	})
+}
+
 func TestSlowAuditDoesNotRecordADeletionThatHasEnded(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.store.listingDelay = 3 * time.Second

@@ -16,7 +16,8 @@ import (
 // deleted while it has an odd number in segment.TrackDeletions, and replaced while it has in segment.TrackReplacements.
 
 const (
-	// maxMarkerCount bounds what gateways store while their copies of the source disagree. It is even.
+	// maxMarkerCount bounds what gateways store while their copies of the source disagree.
+	// Beyond it, a gateway marks a version once for each change that it sees in the source. It can always undo a mark.
 	maxMarkerCount = 64
 	recordTimeout  = time.Second
 	// auditTimeout bounds the update of the markers of all versions of a title.
@@ -106,7 +107,7 @@ func (r *Resolver) updateMarkers(
 		}
 	}
 	for _, key := range markers {
-		err = errors.Join(err, r.addMarker(ctx, key))
+		err = errors.Join(err, r.addMarker(ctx, key, status.value))
 	}
 	isUnrecorded.Store(err != nil)
 	return err
@@ -141,7 +142,7 @@ func countEntries(entries []model.Entry) map[segment.Key]uint32 {
 }
 
 // recordDeletion marks a probed version as deleted before a request for it is refused.
-func (r *Resolver) recordDeletion(ctx context.Context, id string, version segment.TitleVersion) {
+func (r *Resolver) recordDeletion(ctx context.Context, id string, version segment.TitleVersion, status sourceStatus) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	title := r.config.View.AcquireTitle(id, version)
@@ -150,16 +151,20 @@ func (r *Resolver) recordDeletion(ctx context.Context, id string, version segmen
 		return
 	}
 	if count := countMarkers(title, segment.TrackDeletions); count%2 == 0 {
-		_ = r.addMarker(ctx, version.Key(segment.TrackDeletions, count)) // The next call retries.
+		_ = r.addMarker(ctx, version.Key(segment.TrackDeletions, count), status) // The next call retries.
 	}
 }
 
-func (r *Resolver) addMarker(ctx context.Context, key segment.Key) error {
-	if key.Index >= maxMarkerCount {
+func (r *Resolver) addMarker(ctx context.Context, key segment.Key, status sourceStatus) error {
+	isExcess, track := key.Index >= maxMarkerCount && key.Index%2 == 0, key.Title.Key(key.Track, 0)
+	if _, isRepeated := status.excessMarkerTracks.Load(track); isExcess && isRepeated {
 		return fmt.Errorf("marker %s exceeds the limit of %d", key, maxMarkerCount)
 	}
 	content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
 	_, _, err := r.config.Store.PublishContent(ctx, key, content)
+	if err == nil && isExcess {
+		status.excessMarkerTracks.Store(track, true)
+	}
 	return err
 }
 

@@ -32,6 +32,8 @@ type sourceStatus struct {
 	chunks                         endChunks
 	// isUnrecorded is shared by consecutive equal statuses. While it is set, the markers may be older than the status.
 	isUnrecorded *atomic.Bool
+	// excessMarkerTracks is shared likewise. It holds the tracks in which the status has a marker beyond maxMarkerCount.
+	excessMarkerTracks *sync.Map
 	// wasPresent means that this gateway saw the title before it was missing.
 	wasPresent bool
 }
@@ -45,8 +47,9 @@ func (s sourceStatus) isNewerThanMarkers() bool {
 // inheritMarkerState returns s as the successor of previous.
 func (s sourceStatus) inheritMarkerState(previous sourceStatus) sourceStatus {
 	s.wasPresent = previous.hasTitle() || previous.wasPresent && previous.isNewerThanMarkers()
-	if s.isUnrecorded = previous.isUnrecorded; s.isUnrecorded == nil || s.title != previous.title {
-		s.isUnrecorded = new(atomic.Bool)
+	s.isUnrecorded, s.excessMarkerTracks = previous.isUnrecorded, previous.excessMarkerTracks
+	if s.isUnrecorded == nil || s.title != previous.title {
+		s.isUnrecorded, s.excessMarkerTracks = new(atomic.Bool), new(sync.Map)
 		s.isUnrecorded.Store(!s.hasTitle() || s.title != previous.title && (previous.hasTitle() || previous.notFoundErr != nil))
 	}
 	return s
@@ -62,8 +65,8 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 	if errors.Is(status.err, errUnreadableMounts) && r.adoptRecordedMounts(ctx, id, version) {
 		status = r.statuses.reloadValue(ctx, id, sourceWaitTimeout)
 	}
-	if status.err == nil && status.value.notFoundErr != nil {
-		r.recordDeletion(ctx, id, version)
+	if status.err == nil && status.value.notFoundErr != nil && status.value.isUnrecorded != nil {
+		r.recordDeletion(ctx, id, version, status.value)
 	}
 	if status.err == nil || status.value.isNewerThanMarkers() {
 		return status.value.notFoundErr
