@@ -60,7 +60,7 @@ func countConnections(address string) (count int) {
 	if err != nil {
 		return 0
 	}
-	sockets, _ := files.NetTCP()
+	sockets, _ := files.NetTCP() //nolint:staticcheck // The advised netlink is faster, which a few hundred sockets do not need.
 	for _, socket := range sockets {
 		if socket.St == tcpEstablished && fmt.Sprint(socket.RemAddr, ":", socket.RemPort) == address {
 			count++

@@ -52,7 +52,8 @@ func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
 	config.Trace = buildTrace(t, lines)
 	var symptom error
 	if result := simulate(t, config); result.StalledViewerCount > fasterCount {
-		symptom = fmt.Errorf("%d of %d viewers stall, and they rebuffer %.1f%%", result.StalledViewerCount, viewerCount, 100*result.RebufferRatio)
+		symptom = fmt.Errorf("%d of %d viewers stall, and they rebuffer %.1f%%",
+			result.StalledViewerCount, viewerCount, 100*result.RebufferRatio)
 	}
 	knownbug.Expect(t, symptom)
 }

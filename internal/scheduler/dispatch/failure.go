@@ -127,7 +127,8 @@ func (t *leaseTable) sendKnownFailure(current *viewer, demanded *track, index ui
 		return
 	}
 	tier := current.findTier(index)
-	if pending.failure.getRetryTime(tier) > t.now || tier == demand.Soon && demanded.resumesAt[tier] > t.now && !pending.isClaimed() {
+	isInBackoff := tier == demand.Soon && demanded.resumesAt[tier] > t.now && !pending.isClaimed()
+	if pending.failure.getRetryTime(tier) > t.now || isInBackoff {
 		t.effects.SendFailure(current.gateway, key, pending.failure.err)
 	}
 }

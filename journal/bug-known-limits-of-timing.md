@@ -1,0 +1,69 @@
+# Known misses of timing and of documented behaviour
+
+**Found by** the developers (models), who had recorded each in this journal by 97a6821. This file says what became of each.
+A row with "simulated" has a new run. All others rest on the linked records, or on reading the code and the documents.
+
+## Fixed, or not reproduced
+
+| Miss | Record |
+|---|---|
+| A worker fails late in an encode | [Fixed](bug-late-worker-failure.md) in simulation. Open on two workers |
+| A silent gateway, or one that is off for 2 s | Fixed for [nginx, the player, `load`](bug-silent-gateway-misses-deadline.md) and the [Go client](bug-go-client-stays-on-failed-gateway.md). Open after a hold of 4 s. The two seeds with 3.44 s were not repeated |
+| Repair and growth delay must segments | [Did not recur](bug-repair-and-growth-delay-segments.md) with spare cores |
+| `BANDWIDTH` is exceeded | [Fixed](bug-replacement-exceeds-bandwidth.md) |
+| `busy` for 5 s after a restore has undone a probe | [A new probe ends it](bug-restore-makes-health-failing.md) |
+
+## Open, with a row in the README
+
+The four tests in bold are new. No fix was attempted for them beyond those in the linked files.
+
+| Miss | Expected failure |
+|---|---|
+| Late segments at the start of the headline runs, and with the `resident` model | `TestNoSegmentIsLateWhileAllViewersArrive` |
+| Late segments at 89%: on 800 workers, around restarts of three roles, or with 10% of the workers paused at 80% | **`TestNoSegmentIsLateJustBelowCapacity`**. Simulated on 100 workers, three seeds have 8, 1 and 1 without a fault, and 1, 0 and 0 with the pause. With `--hardware fake` they have 1, 0 and 3 with the restarts, and none without. [Attempts](taking-over-parts.md) |
+| Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
+| Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
+| An admitted viewer becomes costlier | **`TestViewersWhoRaiseTheirRateStallNobodyElse`**. Simulated, all 32 viewers stall after 20 double their rate. [Suspending sooner was worse](admission-ledger.md) |
+| Long GOPs | `TestNoSegmentOfALongGOPIsLateBelowCapacity` |
+| Four of nine store nodes die under full load | `four_dead_store_nodes` |
+| A saturated gateway slows playing viewers | [Partly fixed](bug-saturated-gateway-rebuffers.md): `TestASurgeSuspendsNoStartedSession` |
+| Mild overload, and a ramp that is admitted up to 106% | See [bug-mild-overload](bug-mild-overload.md) |
+| Stock players without CMCD | `TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity` |
+| Workers that cannot reach each other | `TestAJoinLeavesTimeToReplaceThePartOfAnUnreachableWorker` |
+| Replacements in an original are not split | `long_replacement_is_late` |
+| A stock player gets 410 after a late change of parameter sets | `inherited_pps_before_audit`: the new version is what ends the wrong frames |
+
+## No broken promise
+
+| Observation | Reason |
+|---|---|
+| Stalls after the loss of 30 or 50% of the workers at 89% | The load then exceeds 90%, where P4 ends. Simulated with 30% of 50 workers lost, four traces rebuffer at most 0.06%. The loss of half was not repeated |
+| Long must waits under `overload` | P5 lets newcomers wait. Simulated at 300% on 50 workers, admitted viewers of two traces rebuffer under 0.1%, with a seek p99 of 2.5 s |
+| Waiting clients of a saturated gateway reconnect, or return 30 s late | P5 sets no time for a refused viewer's return. Their effect on playing viewers is the open issue above |
+| Background work has 1.9%, and a title waits 183 s | The [share](../docs/scheduling.md#background) yields to must work, and the length of a round grows with the titles |
+| The limits of quality hold only as means | The documents give them as means, and state the loss for animation |
+| Cold seeks in aligned renditions take 0.6 to 0.8 s longer | "Never worse than `encoded.m3u8`" is a design goal in this journal. docs/originals.md states the wait |
+| A ready segment waits 1 s for a hung source, or needs a store node | P1 promises its bytes while a majority of the store runs |
+| Subtitle files in a legacy encoding are refused | docs/tracks.md says so, and the warning names the remedy. A guess could give wrong text |
+| Gateways of 3212737 answer 503 beside new workers | The upgrade from that release stops all nodes |
+| Status advises an empty data directory | It does so only "where the disk is gone". Such a node counts among the f of P1 |
+| Players stay at 360p with segments of 2 kB | It is their own estimate. docs/player.md states it, with the remedy |
+
+## Unresolved, and without a test
+
+None of these was run again.
+
+| Miss | What it needs |
+|---|---|
+| Five late waits with 64 MiB chunks at 70%, and five with 1% of S3 requests faulty | 100 machines with real video. The simulator has no faults of S3 |
+| One worker with 30 new titles in 64 MiB chunks within 10 s: 86 late | One machine with idle cores |
+| 5,000 viewers of originals on 80 workers: 344 late | Many machines |
+| Stored originals saturate the store | Many machines. [The fix for encodes](bug-store-overload-stops-all-claims.md) was not measured with originals |
+| P4 and P6 for 50,000 viewers | Many machines |
+| Late waits in chaos runs that were attributed to a lack of CPU; requests without a session that waited 40 s in them | Those seeds on idle cores. [CI now judges two other runs](bug-checker-passes-unchecked-histories.md) |
+| 31 misses of P6 during a growth after a restart of both schedulers | The series from seed 2011110. The two seeds were not recorded |
+| `busy` must windows in `destroy-minority` 4028891 | A reproduction: the seed [passed twice](promise-checks.md) after a fix that fits it |
+| A source comparison delays its own title's next segment | A large warm title. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
+| A store node at 55 to 80% of the others' speed sets the pace, and a leader that cannot receive stops commits for 1.56 s | A run that shows whether a wait becomes late. The README lists the related misses on saturated links |
+| Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | A reproduction |
+| video.js played on after a seek in one original of slides | A browser run |
