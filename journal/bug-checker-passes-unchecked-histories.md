@@ -15,6 +15,7 @@ Only syncs stalled, never reads. No node changed its address. Random faults last
 a blocked publish showed only as a late wait, which CI did not judge.
 
 The scenario `partial-faults` adds these. With seed 1, 97a6821 had 66 late waits of 938, of up to 12 s, and this code none of 1,067.
+With CI's `--seed 12 --workers 3`, on three cores, 97a6821 had 132 of 900.
 The scenario `hung-source` [also fails on 97a6821](bug-status-hides-stalled-source.md).
 
 **Cost.** About 80 s of CI. `check` now exits with 1 without an audit.

@@ -11,3 +11,8 @@
 
 The chaos runs had no fault of the source. The scenario `hung-source` adds one. With `--seed 3 --workers 3 --load 0.4`, 97a6821 had 16 late
 waits of 72 on healthy titles, and a new title did not play within 90 s. This code had none of 126.
+
+That result did not repeat: in a later run, 97a6821 failed only the check of status. Restarting the workers to empty their caches changed nothing in
+two more. The six blocked jobs held all slots, but other titles played, probably by preempting them. The fault now requests 24 segments, more than
+the workers can hold. A new title then did not play on 97a6821 in 2 of 2 runs, which is a dead end and fails CI. One of the two also had 16 late waits.
+This code passed 4 of 4, but [new titles waited up to 9.2 s](bug-many-stalled-titles-delay-others.md), so CI does not judge P4 in this run.

@@ -22,6 +22,9 @@ const (
 	sourceDiskName = "second-disk"
 	// sourceDiskTitlesPerWorker lets the viewers of the disk block every slot.
 	sourceDiskTitlesPerWorker = 2
+	// encodingViewersPerTitle request more segments than the workers can hold. The rest are
+	// claimed once they are overdue, so no job of another title can preempt them.
+	encodingViewersPerTitle = 4
 )
 
 // sourceDisk is a file system below the source. Its titles are not in the history, because they may fail.
@@ -73,10 +76,12 @@ func hangSourceDisk(i *injection) error {
 	defer i.sourceDisk.SetReadsStalled(false)
 	for number, title := range i.sourceDisk.titles {
 		gateway := i.prober.gateways[number%gatewayCount]
-		for _, track := range []string{probeTrack, segment.TrackOriginal.String()} {
+		tracks := append(slices.Repeat([]string{probeTrack}, encodingViewersPerTitle), segment.TrackOriginal.String())
+		for offset, track := range tracks {
 			viewers.Go(func() {
 				id := history.Segment{Stream: history.Stream{Title: title.ID, Version: title.Version, Track: track}}
-				for id.Index = mediaSegmentCount / 2; ctx.Err() == nil; _ = wait.Sleep(ctx, probeRetryDelay) {
+				id.Index = uint32(mediaSegmentCount * (offset + 1) / (len(tracks) + 1))
+				for ; ctx.Err() == nil; _ = wait.Sleep(ctx, probeRetryDelay) {
 					audit.FetchSegment(ctx, gateway, id, history.ClientProbe)
 				}
 			})

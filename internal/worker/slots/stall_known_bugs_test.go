@@ -1,0 +1,29 @@
+package slots_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/knownbug"
+)
+
+// A scheduler gives each free slot to overdue work first, so a healthy title waits until every stalled one has had the slot.
+func TestManyStalledTitlesDelayNoOtherTitle(t *testing.T) {
+	const stalledTitleCount = 6
+	h := newHarness(t, 1, 1)
+	startTime := h.now
+	for id := claim.ID(1); id <= stalledTitleCount; id++ {
+		h.stallClaims(fmt.Sprint("stalled-", id), id)
+		for h.CountBusySlots() > 0 && h.now-startTime < 10*demand.MustDeadline {
+			h.advanceWithAnswers(claim.TickInterval)
+		}
+	}
+	var symptom error
+	if delay := h.now - startTime; delay > demand.MustDeadline {
+		symptom = fmt.Errorf("%d stalled titles held the slot for %s, expected at most %s",
+			stalledTitleCount, delay, demand.MustDeadline)
+	}
+	knownbug.Expect(t, symptom)
+}
