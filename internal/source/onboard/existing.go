@@ -63,8 +63,12 @@ func (c *Config) needsRepair(ctx context.Context, directory string, replaced obj
 	return false, err
 }
 
-// lacksListedChunks reports whether chunks are a proper subset of those in listing.
+// lacksListedChunks reports whether chunks are a proper subset of those in listing, and do not end with the remainder of a split.
 func lacksListedChunks(directory string, chunks []*sealed.Chunk, listing listing) bool {
+	hasOtherSize := func(chunk *sealed.Chunk) bool { return chunk.Size != chunks[0].Size }
+	if last := len(chunks) - 1; last > 1 && slices.IndexFunc(chunks, hasOtherSize) == last {
+		return false
+	}
 	isFromOtherWriter := func(chunk *sealed.Chunk) bool {
 		return sealed.IsWrittenChunk(chunk.Name) ||
 			listing.chunkByName[path.Base(chunk.Name)].Name != path.Join(path.Dir(directory), chunk.Name)

@@ -205,6 +205,7 @@ func TestManifestWithoutTheLaterChunksIsReplaced(t *testing.T) {
 	f.writeObject("film/part-3", objects[3])
 	for _, expected := range []Outcome{Written, Skipped} {
 		require.Equal(t, map[string]Outcome{"film": expected}, f.runOnboarding())
+		f.writeObject("film/part-4", objects[3]) // A file after the remainder is not a chunk of the title.
 	}
 	plaintext, err := f.readTitle("film.playhead")
 	require.NoError(t, err)
