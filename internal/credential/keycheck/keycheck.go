@@ -79,7 +79,7 @@ func checkFirstTitles(ctx context.Context, catalog *archive.Catalog) error {
 // of the store can undo records, so it repeats them, and that of the active one of keys, in each new epoch of the store.
 // keys can be nil. It returns when ctx is done.
 func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys *keyring.Keyring) error {
-	recordsByLog := map[string][]record{}
+	recordsByLog, declarationCounts := map[string][]record{}, map[string]int{}
 	if keys != nil {
 		recordsByLog[segmentKeyLogName] = []record{{KeyID: keys.GetActiveID()}}
 	}
@@ -107,7 +107,7 @@ func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys
 			}
 		}
 		if keys != nil {
-			if err := restoreLostKeys(ctx, store, keys); err != nil {
+			if err := restoreLostKeys(ctx, store, keys, declarationCounts); err != nil {
 				return err
 			}
 		}

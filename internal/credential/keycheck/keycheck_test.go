@@ -170,3 +170,21 @@ func TestLostKeyIsReportedUnlessItsSegmentsWerePurged(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondLossOfAKeyIsRecordedAgainAfterARestore(t *testing.T) {
+	const keyID = "0123456789abcdef"
+	keys, err := keyring.Load(writeKeyFile(t, keyring.GenerateKey(), "lost "+keyID))
+	require.NoError(t, err)
+	declarationCounts := map[string]int{}
+	// The second store is a backup of the first.
+	for _, lostStates := range [][]bool{{true, false, true}, {true, false}} {
+		log := recordLog{store: &memoryStore{}, name: lostKeyLogName}
+		for _, isLost := range lostStates {
+			require.NoError(t, log.synchronize(t.Context(), record{KeyID: keyID, IsLost: isLost}, acceptRecord))
+		}
+		require.NoError(t, restoreLostKeys(t.Context(), log.store, keys, declarationCounts))
+		isLost, err := ReadLostKeys(t.Context(), log.store)
+		require.NoError(t, err)
+		require.True(t, isLost[keyID])
+	}
+}

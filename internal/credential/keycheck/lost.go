@@ -51,18 +51,27 @@ func recordLostKeys(ctx context.Context, store Store, keys *keyring.Keyring) err
 	return err
 }
 
-// restoreLostKeys records each lost one of keys that the log has never declared lost, as after a restore of the store.
-// It does not override a node that has started later and has found the key again.
-func restoreLostKeys(ctx context.Context, store Store, keys *keyring.Keyring) error {
+// restoreLostKeys records each lost one of keys whose declaration a restore of the store has undone. It does not override
+// a node that has found the key again. declarationCounts holds, by key ID, the number that the previous call left in the log.
+func restoreLostKeys(ctx context.Context, store Store, keys *keyring.Keyring, declarationCounts map[string]int) error {
 	log := recordLog{store: store, name: lostKeyLogName}
 	lastRecords, err := log.readLastRecords(ctx)
 	for id, isLost := range keys.GetLostByID() {
-		declaresLost := func(seen record) bool { return seen.KeyID == id && seen.IsLost }
-		if err == nil && isLost && !slices.ContainsFunc(log.records, declaresLost) {
+		if err == nil && isLost && log.countLossDeclarations(id) < max(declarationCounts[id], 1) {
 			err = log.synchronize(ctx, record{KeyID: id, IsLost: true, IsPurged: lastRecords[id].IsPurged}, acceptRecord)
 		}
+		declarationCounts[id] = log.countLossDeclarations(id)
 	}
 	return err
+}
+
+func (l *recordLog) countLossDeclarations(keyID string) (count int) {
+	for _, seen := range l.records {
+		if seen.KeyID == keyID && seen.IsLost {
+			count++
+		}
+	}
+	return count
 }
 
 // RecordPurge records that all segments under the segment key keyID have been purged.
@@ -79,12 +88,13 @@ func RecordPurge(ctx context.Context, store Store, keyID string) error {
 // segments, until ctx is done. While there is none, it reads the store again only after a restore.
 func WatchLostKeys(ctx context.Context, store Store, keys *keyring.Keyring, report func(keyIDs []string)) {
 	var keyIDs []string
+	declarationCounts := map[string]int{}
 	for readEpoch, hasRead := uint64(0), false; ctx.Err() == nil; _ = wait.Sleep(ctx, lostKeyPollInterval) {
 		if hasRead && len(keyIDs) == 0 && store.GetEpoch() == readEpoch {
 			continue
 		}
 		readEpoch, hasRead = store.GetEpoch(), true
-		if restoreLostKeys(ctx, store, keys) != nil {
+		if restoreLostKeys(ctx, store, keys, declarationCounts) != nil {
 			return
 		}
 		log := recordLog{store: store, name: lostKeyLogName}
