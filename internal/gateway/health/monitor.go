@@ -8,14 +8,15 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	sourceCheckInterval = 5 * time.Second
 	sourceCheckTimeout  = 5 * time.Second
-	// absentTitleName is looked up to test the source, which takes no listing.
-	absentTitleName = "playhead-health-check"
+	// absentTitleName is looked up to test the source, which takes no listing. Its extension covers --manifests too.
+	absentTitleName = "playhead-health-check" + sealed.ManifestExtension
 	// errorRetention is the time for which an error response is a fault of the gateway.
 	errorRetention = 10 * time.Second
 )

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
@@ -26,7 +27,9 @@ func (o manifestOverlay) Stat(ctx context.Context, name string) (objectstore.Obj
 func (o manifestOverlay) ReadHead(ctx context.Context, name string, maxBytes int64) (objectstore.Object, []byte, error) {
 	object, head, err := o.Store.ReadHead(ctx, name, maxBytes)
 	if sealed.IsManifestName(name) && problem.GetCode(err) == problem.TitleNotFound {
-		return o.manifests.ReadHead(ctx, name, maxBytes)
+		if object, head, err = o.manifests.ReadHead(ctx, name, maxBytes); problem.GetCode(err) == problem.SourceUnavailable {
+			err = fmt.Errorf("--manifests: %w", err)
+		}
 	}
 	return object, head, err
 }

@@ -1,0 +1,8 @@
+# A gateway that had lost `--manifests` was never isolated
+
+- **Found by** an independent tester (a model) of the core.
+- **Symptom:** with that directory unmounted, new titles answered 502 without `isolated`, while another gateway opened them.
+- **Cause:** the test of the source looked up a name for which the manifests are not consulted.
+- **Fix:** that name ends in `.playhead`, and the error names the flag. The response was `isolated` 17 s after the unmount.
+- **Cost:** one more look-up every 5 s. An empty `--manifests` directory counts as not mounted in the status too.
+- **Test:** `TestUnmountedManifestsMakeTheSourceUnreadable`.
