@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ func (t *leaseTable) checkWorkers() {
 			t.costs.recordOverrun(t.now, held)
 			if t.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
+				checked.hasOverdueEncode = checked.hasOverdueEncode || held.nextIndex == held.Segments.Start
 			}
 		}
 	}
@@ -59,6 +61,9 @@ func (t *leaseTable) checkWorkers() {
 			t.revokeLease(held, held.Segments.End)
 		case held.isHedge && held.nextIndex == held.Segments.Start && t.now-held.progressedAt > demand.MustDeadline/2:
 			held.track.title.stalledUntil = t.now + faultRetention
+			if held.holder.sourceStall != "" && t.pool.findReadingTarget(held) != nil {
+				t.revokeLease(held, 0)
+			}
 		case !held.isHedge && t.hasHedgeBudget(held.track.title):
 			t.hedgeLease(held)
 		}
@@ -108,6 +113,8 @@ func (t *leaseTable) hedgeLease(held *lease) {
 	target := t.pool.findTargetExcept(held.holder)
 	if target == nil {
 		return
+	} else if target.mayLackSource() {
+		target = cmp.Or(t.pool.findReadingTarget(held), target)
 	}
 	viewers := held.track.title.viewers
 	offset := slices.IndexFunc(viewers, func(candidate *viewer) bool {
@@ -128,4 +135,20 @@ func (t *leaseTable) hedgeLease(held *lease) {
 		t.statistics.HedgeCount++
 		t.hedges = append(t.hedges, pushed)
 	}
+}
+
+func (w *worker) mayLackSource() bool { return w.sourceStall != "" || w.hasOverdueEncode }
+
+// findReadingTarget returns the best worker that seems to read the source, has a slot
+// for must work and has no lease for the first missing segment of held. It can return nil.
+func (p *workerPool) findReadingTarget(held *lease) (target *worker) {
+	pending := held.track.pending[held.track.ready.FindMissing(held.Segments.Start)]
+	for _, node := range p.targets {
+		candidate := node.Value
+		if !candidate.mayLackSource() && candidate.slots.GetMaxSlack() > 0 && (target == nil || node.Key < target.node.Key) &&
+			pending != nil && !slices.ContainsFunc(pending.leases, func(other *lease) bool { return other.holder == candidate }) {
+			target = candidate
+		}
+	}
+	return target
 }

@@ -178,6 +178,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
+	held.holder.hasOverdueEncode = false
 	if outcome.IsCostSample && held.partOffset == 0 {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -57,6 +58,42 @@ func TestAStalledTitleLeavesHedgesForOtherTitles(t *testing.T) {
 	requireClaims(t, "a:199", h.advanceTime(10*time.Second, reportSlots))
 	requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
 	requireClaims(t, "b:199", h.advanceTime(10*time.Second, reportSlots))
+}
+
+func TestAHedgeLeavesTheWorkersWhoseSourceStalls(t *testing.T) {
+	h, _ := claimLastSegment(t)
+	reportStall := func(id dispatch.WorkerID) []claim.Claim {
+		return h.sendReport(id, claim.Report{Slots: claim.Slots{claim.IdleSlack}, SourceStall: "no answer"})
+	}
+	reportStalls := func() []claim.Claim { return slices.Concat(reportStall(1), reportStall(2)) }
+	requireClaims(t, "a:199", h.advanceTime(10*time.Second, reportStalls))
+	replacement := requireClaims(t, "a:199", h.advanceTime(10*time.Second, func() []claim.Claim {
+		return append(h.reportSlots(3, time.Minute), reportStalls()...)
+	}))[0]
+	require.EqualValues(t, 3, h.holders[replacement.ID])
+}
+
+func TestAHedgeAvoidsAWorkerWhoseOwnEncodeIsOverdue(t *testing.T) {
+	h, _ := claimLastSegment(t)
+	h.reportSlots(2, claim.IdleSlack)
+	requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
+	hedges := h.advanceTime(4*time.Second, func() []claim.Claim {
+		return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
+	})
+	require.EqualValues(t, 3, h.holders[hedges[0].ID])
+}
+
+func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
+	h, _ := claimLastSegment(t)
+	hedges := h.advanceTime(demand.MustDeadline, func() []claim.Claim {
+		return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
+	})
+	require.EqualValues(t, 2, h.holders[hedges[0].ID])
+	var symptom error
+	if len(hedges) == 1 {
+		symptom = errors.New("worker 3 has no claim at the deadline")
+	}
+	knownbug.Expect(t, symptom)
 }
 
 func TestALostHedgeIsReplaced(t *testing.T) {

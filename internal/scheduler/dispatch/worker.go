@@ -51,6 +51,8 @@ type worker struct {
 	inputBoundCount int
 	// sourceStall is that of the last report.
 	sourceStall string
+	// hasOverdueEncode means that a must encode has been overdue since the worker last finished an encode.
+	hasOverdueEncode bool
 	// silentTicks counts from the last report. In the first idleSilentTicks of them
 	// the worker had no claim, so few heartbeats were due.
 	silentTicks, idleSilentTicks int
