@@ -141,6 +141,7 @@ func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (
 	l.lastRetryAt = min(max(l.lastRetryAt+spacing, now+minRetryDelay), now+maxRetryDelay)
 	// With equal waits, the sessions of one surge would all be absent while the gateway has capacity for them.
 	wait, expiry := retryPeriod+rand.N(maxRetryDelay), &l.waitExpiries[nameHash%uint64(len(l.waitExpiries))]
+	wait = max(wait, retryPeriod*4/3) // ComputeRetryDelay takes off up to a quarter.
 	if now >= *expiry {
 		wait = 0 // The first retry is early, in case the queue is about to end.
 	}
