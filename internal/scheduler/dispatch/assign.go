@@ -38,6 +38,7 @@ func (q *workQueue) pushCursor(target *worker, head *cursor, slack time.Duration
 	if hasLongPreroll {
 		target = cmp.Or(q.pool.findFastestWorker(nil, head.track.isUntried(head.index) && q.planner.isCostly(head)), target)
 	}
+	target = q.pool.selectCursorTarget(target, head)
 	planned := q.planner.planClaim(target, head, q.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
 	isPremature := target.slots.GetMaxSlack() < planned.Cost && q.now-head.entersAt < min(preemptionDelay, planned.Cost/2)
@@ -80,6 +81,7 @@ func (q *workQueue) answerRequests(requester *worker, count int) {
 		switch {
 		case q.leases.claimRetry(requester):
 		case slack > shareQueueSlack && q.isShareDue() && q.claimBackground(requester, shareClaimSlack):
+		case head != nil && q.pool.selectCursorTarget(requester, head) != requester && q.pushCursor(requester, head, slack):
 		case head != nil:
 			q.leases.sendClaim(requester, head, q.planner.planClaim(requester, head, q.computeClaimSlack(head, slack)))
 			q.startViewer(head, slack)

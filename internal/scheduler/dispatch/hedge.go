@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +46,7 @@ func (t *leaseTable) checkWorkers() {
 			t.costs.recordOverrun(t.now, held)
 			if t.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)
-				checked.hasOverdueEncode = checked.hasOverdueEncode || held.nextIndex == held.Segments.Start
+				held.markOverdue()
 			}
 		}
 	}
@@ -60,13 +59,19 @@ func (t *leaseTable) checkWorkers() {
 			// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
 			t.revokeLease(held, held.Segments.End)
 		case held.isHedge && held.nextIndex == held.Segments.Start && t.now-held.progressedAt > demand.MustDeadline/2:
-			held.track.title.stalledUntil = t.now + faultRetention
-			if held.holder.sourceStall != "" && t.pool.findReadingTarget(held) != nil {
-				t.revokeLease(held, 0)
-			}
+			t.recordStalledHedge(held)
 		case !held.isHedge && t.hasHedgeBudget(held.track.title):
 			t.hedgeLease(held)
 		}
+	}
+}
+
+// recordStalledHedge revokes hedge if its holder reports a stalled read, and a new hedge would go to a better worker.
+func (t *leaseTable) recordStalledHedge(hedge *lease) {
+	hedge.track.title.stalledUntil = t.now + faultRetention
+	pending := hedge.track.pending[hedge.Segments.Start]
+	if hedge.holder.sourceStall != "" && t.pool.selectReadingTarget(hedge.holder, pending) != hedge.holder {
+		t.revokeLease(hedge, 0)
 	}
 }
 
@@ -113,9 +118,8 @@ func (t *leaseTable) hedgeLease(held *lease) {
 	target := t.pool.findTargetExcept(held.holder)
 	if target == nil {
 		return
-	} else if target.mayLackSource() {
-		target = cmp.Or(t.pool.findReadingTarget(held), target)
 	}
+	target = t.pool.selectReadingTarget(target, pending)
 	viewers := held.track.title.viewers
 	offset := slices.IndexFunc(viewers, func(candidate *viewer) bool {
 		return candidate.findTier(index) == demand.Must && (index < held.nextIndex || !candidate.session.isBulk())
@@ -135,20 +139,4 @@ func (t *leaseTable) hedgeLease(held *lease) {
 		t.statistics.HedgeCount++
 		t.hedges = append(t.hedges, pushed)
 	}
-}
-
-func (w *worker) mayLackSource() bool { return w.sourceStall != "" || w.hasOverdueEncode }
-
-// findReadingTarget returns the best worker that seems to read the source, has a slot
-// for must work and has no lease for the first missing segment of held. It can return nil.
-func (p *workerPool) findReadingTarget(held *lease) (target *worker) {
-	pending := held.track.pending[held.track.ready.FindMissing(held.Segments.Start)]
-	for _, node := range p.targets {
-		candidate := node.Value
-		if !candidate.mayLackSource() && candidate.slots.GetMaxSlack() > 0 && (target == nil || node.Key < target.node.Key) &&
-			pending != nil && !slices.ContainsFunc(pending.leases, func(other *lease) bool { return other.holder == candidate }) {
-			target = candidate
-		}
-	}
-	return target
 }

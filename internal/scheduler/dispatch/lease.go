@@ -162,6 +162,9 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	case claim.Published:
 		t.markReady(held.track, index)
 	case claim.Released:
+		if held.Tier == demand.Must && t.now-held.progressedAt > 2*overdueMargin {
+			held.markOverdue() // A worker defers the claims of a title whose reads have stalled.
+		}
 		t.shortenLease(held, index)
 	case claim.Failed:
 		if outcome.MissingPart != nil {

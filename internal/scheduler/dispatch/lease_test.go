@@ -84,7 +84,10 @@ func TestAHedgeAvoidsAWorkerWhoseOwnEncodeIsOverdue(t *testing.T) {
 }
 
 func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
-	h, _ := claimLastSegment(t)
+	h, first := claimLastSegment(t)
+	h.completeClaim(first, 200*time.Millisecond)
+	h.reportSlots(1, claim.IdleSlack)
+	requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
 	hedges := h.advanceTime(demand.MustDeadline, func() []claim.Claim {
 		return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
 	})
@@ -94,6 +97,18 @@ func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
 		symptom = errors.New("worker 3 has no claim at the deadline")
 	}
 	knownbug.Expect(t, symptom)
+}
+
+func TestAMustClaimThatWasDeferredGoesToAnotherWorker(t *testing.T) {
+	h, first := claimLastSegment(t)
+	require.Empty(t, h.advanceTime(time.Second, func() []claim.Claim {
+		return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, time.Minute)...)
+	}))
+	second := requireClaims(t, "a:199", h.sendReport(1, claim.Report{
+		Slots: claim.Slots{claim.IdleSlack}, RequestCount: 1,
+		Outcomes: []claim.Outcome{{Kind: claim.Released, ID: first.ID, Key: getFirstKey(first)}},
+	}))[0]
+	require.EqualValues(t, 2, h.holders[second.ID])
 }
 
 func TestALostHedgeIsReplaced(t *testing.T) {

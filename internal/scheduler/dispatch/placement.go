@@ -86,6 +86,9 @@ func (q *workQueue) pushInputBoundClaims() {
 			continue
 		}
 		if target := q.pool.findInputBoundTarget(); target != nil {
+			if reading := q.pool.selectCursorTarget(target, queued); reading.takesInputBoundClaim() {
+				target = reading
+			}
 			q.leases.sendClaim(target, queued, q.planner.planClaim(target, queued, queued.node.Key-q.now))
 			q.updateCursor(queued)
 		}
