@@ -7,6 +7,9 @@
 - **Cause:** the margins of an overload assume that sessions stay: a reserve, 3 s before freed capacity is reused, and the load of seeks.
   Look-ahead that nobody would play also made the queue lag, which stops admissions. So fewer sessions were admitted than arrived.
 - **Fix:** while a scheduler's admitted sessions are all replaced within 10 or 30 s, those margins do not apply, and the backlog of must work paces admissions.
+- **Second fix:** each scheduler judged only its own sessions. Once one admitted brief sessions, their look-ahead kept the queue lagging, and the other
+  admitted nobody for over 20 s. Under overload, the turnover of all schedulers now counts too. 30 s after the outage, 14 sessions waited
+  instead of 41 to 43, and 92% of the slot time went to must work instead of 54%. `TestBriefSessionsOfOneSchedulerDoNotStarveAnother`.
 - **Open:** the queue now shrinks, from 18 sessions 5 s after the outage to 12 after 30 s and none after 80 s. In a run of 41 s the workers were busy throughout,
   90% of the time with must work. On that loaded machine a viewer cost about 0.93 s instead of 0.8 s, which leaves little to drain the queue.
 - **Failed attempts:** freeing the charge of a silent session at once changed nothing. Without only the reserve and the 3 s, batches of admissions kept

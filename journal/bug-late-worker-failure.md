@@ -7,5 +7,5 @@
   The same runs have no late wait, and the longest is 2.83 s. It was not measured on machines.
 - **Cost:** the CPU time and keyframes of those parts. With 2 workers, or a pre-roll as long as the rest of the deadline, the segment can still be late.
 - **Open:** on 2 workers, a pause at the end of a 1.9 s encode gives a simulated wait of 4.1 s. The one worker that is left must repeat
-  the whole encode, so only encoding everything twice would help. `TestALatePauseOfOneOfTwoWorkersMakesNoSegmentLate` is expected to fail.
+  the whole encode, so only encoding everything twice would help. Splitting over both workers was tried: of ten times for the pause, ten were late instead of nine. `TestALatePauseOfOneOfTwoWorkersMakesNoSegmentLate` is expected to fail.
 - **Test:** `TestAWorkerThatFailsLateInAnEncodeMakesNoSegmentLate` in internal/bench/policy.

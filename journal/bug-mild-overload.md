@@ -1,8 +1,13 @@
-# A load just above the capacity delays playing viewers (open)
+# A load just above the capacity delayed playing viewers (partly open)
 
 - **Found by** runs on machines: `linear-arrivals` at the workers' real capacity had 2,039 late waits of 11,237, and 0.89% rebuffering.
-- **Symptom:** simulated at 105% on 50 `resident` workers, one trace has 860 late waits of 6,184, and 1% rebuffering. At 115% nobody rebuffers.
-- **Cause:** the ledger admits up to 106%, because P4 covers a short peak, which looks the same at first. If nobody leaves, the excess stays.
-- **Attempts:** no new one. [admission-ledger](admission-ledger.md) has both alternatives: without that rule a short peak has 35 late waits,
-  and suspending from 106% raised rebuffering from 0.5% to 6%.
-- **Test:** `TestMildOverloadDoesNotStallPlayingViewers` in internal/bench/policy, expected to fail.
+- **Symptom:** simulated at 105% on 50 `resident` workers, 20 traces had 3,858 late waits, and up to 1% rebuffering.
+- **Cause:** the admitted sessions fitted, but only in runs. Without slack, each claim had one segment and paid its own read, so the slack never returned.
+- **Fix:** while the charges exceed 92% of the slots, a look-ahead run aims at 3 segments or more. The same traces have 33 late waits, and
+  up to 0.004% rebuffering. It was not measured on machines.
+- **Failed attempts,** on 8 traces with 1,204 late waits: longer must runs while the queue lags left 365, and the grace of an overload 1,157.
+- **Cost:** a seek at that load can discard a longer run. Not measured.
+- **Open:** at 109%, 7,660 of 14,614 late waits remain, and the worst trace still rebuffers 4.9%. The ledger admits up to 106% of its estimates, because P4 covers
+  a short peak, which looks the same at first. [admission-ledger](admission-ledger.md) has both alternatives.
+  `TestAnAdmittedPeakThatLastsDoesNotStallPlayingViewers` is expected to fail.
+- **Test:** `TestMildOverloadDoesNotStallPlayingViewers` in internal/bench/policy.

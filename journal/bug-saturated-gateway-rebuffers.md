@@ -7,6 +7,7 @@
 - **Fix:** newcomers follow the peak of the delay over several seconds. Suspended sessions retry within 2 s and precede newcomers. The oldest session gets the next turn.
 - **Cost:** fewer viewers of a surge are served, and the queue can take longer to end.
 - **Open:** the limit is still found by exceeding it, so a surge can suspend started sessions. Sessions that already waited do not precede a surge.
+  No change was tried for the test's surge: its model shows no delay until more sessions have started than fit, and the delay then grows until some stop.
 - **Tests:** `TestPeriodicDelaysStopTheGrowthWhileSessionsWait`, `TestLastingCPUDelaySuspendsTheLatestSessionsAndSpacesTheirRetries` and
   `TestTheOldestSessionGetsTheNextTurn`. `TestASurgeSuspendsNoStartedSession` is expected to fail.
 

@@ -11,6 +11,9 @@
   | None | 14 | 34 | 5.1 s |
   | In a burst, an untimed title counts as slow | 12 | 30 | 5.1 s |
   | An untimed title is always split as a slow one | 11 | 24 | 5.4 s |
+  | A hedge starts earlier, and is split as its deadline requires | 12 | 33 | 5.3 s |
+  | Every must claim is split for its deadline, an untimed title at 1.5 times its estimate | 11 | 22 | 5.0 s |
+  | The same at twice its estimate, with longer runs. `scatter` then has 3,050 late waits instead of 84 | 8 | 15 | 5.3 s |
 
 - **Not tried:** workers could report their progress within a segment, so that a slow encode is replaced by parts after a few frames.
 - **Test:** `TestNoSegmentOfASlowTitleIsLateBelowCapacity` in internal/bench/policy, expected to fail.

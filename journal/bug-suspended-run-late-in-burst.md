@@ -7,3 +7,6 @@
 - **Fix:** in a burst, the lag counts for both. The longest wait of that seed is under 2.9 s.
 - **Cost:** more runs are cut in a burst. Not measured apart.
 - **Test:** that seed in `TestNoSegmentIsLateBelowCapacity`.
+
+**Open:** seed 30081, one of 200 further ones, has a wait of 3.04 s. A look-ahead claim of 1.9 s ends late in a burst, 5 s after the first play of a new cluster.
+No fix was tried. `TestNoSuspendedClaimIsLateInABurst` is expected to fail.

@@ -289,3 +289,11 @@ func TestFastArrivalsAreNotLateOnASmallClusterWithPreroll(t *testing.T) {
 		require.NoError(t, findLateWaits(t, config), "%d workers", workerCount)
 	}
 }
+
+func TestMildOverloadDoesNotStallPlayingViewers(t *testing.T) {
+	t.Parallel()
+	generated := workload.Config{Name: "linear-arrivals", Duration: 150 * time.Second}
+	for _, config := range buildResidentConfigs(t, generated, 50, 1.05, 2*time.Second) {
+		require.LessOrEqual(t, simulate(t, config).RebufferRatio, 0.001)
+	}
+}

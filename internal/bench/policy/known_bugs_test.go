@@ -34,6 +34,12 @@ func TestNoSegmentOfASlowTitleIsLateBelowCapacity(t *testing.T) {
 	knownbug.Expect(t, findLateWaits(t, configs...))
 }
 
+func TestNoSuspendedClaimIsLateInABurst(t *testing.T) {
+	t.Parallel()
+	config, _ := buildShape(t, 30081, 0)
+	knownbug.Expect(t, findLateWaits(t, config))
+}
+
 func TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity(t *testing.T) {
 	t.Parallel()
 	config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: 2}, 100)
@@ -75,11 +81,11 @@ func TestNoSegmentIsLateWhileAllViewersArrive(t *testing.T) {
 	knownbug.Expect(t, symptom)
 }
 
-func TestMildOverloadDoesNotStallPlayingViewers(t *testing.T) {
+func TestAnAdmittedPeakThatLastsDoesNotStallPlayingViewers(t *testing.T) {
 	t.Parallel()
 	var symptom error
 	generated := workload.Config{Name: "linear-arrivals", Duration: 150 * time.Second}
-	for _, config := range buildResidentConfigs(t, generated, 50, 1.05, 2*time.Second) {
+	for _, config := range buildResidentConfigs(t, generated, 50, 1.09, 2*time.Second) {
 		if result := simulate(t, config); result.RebufferRatio > 0.001 {
 			symptom = fmt.Errorf("%d must waits are late, and viewers rebuffer %.2f%%", result.MustLateCount, 100*result.RebufferRatio)
 			break

@@ -16,6 +16,8 @@ const (
 	slackPerSegment = 3 * time.Second
 	// amortizedRunLength is the length from which the start-up of a video run costs under 2%.
 	amortizedRunLength = 5
+	// Without minLookAheadRunLength, the start-up of single segments takes the capacity that would restore their slack.
+	minLookAheadRunLength = 3
 	// Work with more than minAccumulationSlack waits until accumulatedRunLength segments are demanded.
 	minAccumulationSlack = 25 * time.Second
 	accumulatedRunLength = 10
@@ -51,6 +53,8 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.
 	if first.track.id.Kind() != segment.KindVideo || first.viewer.hasPreroll(first.index) || p.ledger.IsSchedulerSaturated() {
 		minLength = amortizedRunLength
+	} else if first.viewer.findTier(first.index) == demand.Soon && p.ledger.IsNearCapacity() {
+		minLength = max(minLength, minLookAheadRunLength)
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure
 	for index := first.index + 1; ; index++ {

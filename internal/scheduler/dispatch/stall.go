@@ -6,7 +6,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
-// A worker that cannot read the source has free slots, which attract claims. So must work avoids it while another can take that work.
+// A worker that cannot read the source has free slots, which attract claims. So must work avoids it while others have slots.
 
 func (w *worker) mayLackSource() bool { return w.sourceStall != "" || w.hasOverdueEncode }
 

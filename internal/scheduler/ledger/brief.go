@@ -21,6 +21,17 @@ func (l *Ledger) detectBriefSessions() {
 	}
 }
 
+// measureClusterTurnover lets a scheduler without admissions see that sessions are brief. The look-ahead of the others' would
+// otherwise starve it. It counts admissions only under a lasting overload, when no scheduler revokes any.
+func (l *Ledger) measureClusterTurnover(sums Sums) turnover {
+	previous := l.history.getSample(0)
+	measured := turnover{chargedSlots: sums.Charged[Workers], admittedSlots: previous.turnovers[1].admittedSlots}
+	if l.overloadTicks == holdTicks {
+		measured.admittedSlots += l.totals.Admitted[Workers] - previous.totals.Admitted[Workers]
+	}
+	return measured
+}
+
 // computeCapacityForBriefSessions has no margins, because departures soon correct an excess. The backlog paces the
 // admissions: most of such a session's work is its first must window, and its look-ahead can lag without a stall.
 func (l *Ledger) computeCapacityForBriefSessions() Load {

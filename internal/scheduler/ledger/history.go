@@ -24,9 +24,13 @@ type sample struct {
 	totals                      Totals
 	used, capacity, ownAdmitted Load
 	// measuredSlots is the number of busy slots.
-	measuredSlots                   float64
-	ownChargedSlots, unrevokedSlots float64
+	measuredSlots float64
+	// turnovers holds that of this scheduler, and that of all schedulers under overload.
+	turnovers [2]turnover
 }
+
+// turnover holds the charged slots, and the sum of all admissions that were not revoked.
+type turnover struct{ chargedSlots, admittedSlots float64 }
 
 // history holds the samples of the last loadPeriod.
 type history struct {
@@ -76,11 +80,16 @@ func (h *history) findMeasuredPeak() float64 {
 	return peak
 }
 
-// hasFullTurnover reports whether the scheduler's charges that began within period, and those that ended, each
+// hasFullTurnover reports whether the charges that began within period, and those that ended, each
 // exceed minSlots and the charged slots. The mean session is then shorter than period.
 func (h *history) hasFullTurnover(period time.Duration, minSlots float64) bool {
 	first, last := h.getSample(int(period/claim.TickInterval)-1), h.getSample(0)
-	admitted := last.unrevokedSlots - first.unrevokedSlots
-	ended := first.ownChargedSlots + admitted - last.ownChargedSlots
-	return min(admitted, ended) > max(first.ownChargedSlots, last.ownChargedSlots, minSlots)
+	for index, start := range first.turnovers {
+		end := last.turnovers[index]
+		admitted := end.admittedSlots - start.admittedSlots
+		if min(admitted, start.chargedSlots+admitted-end.chargedSlots) > max(start.chargedSlots, end.chargedSlots, minSlots) {
+			return true
+		}
+	}
+	return false
 }

@@ -51,8 +51,8 @@ type Ledger struct {
 	// overloadTicks rises up to holdTicks while the offered load is too high, and falls otherwise.
 	overloadTicks int
 	// cooldownTicks counts down from loadPeriod after overloadTicks was at holdTicks.
-	cooldownTicks int
-	isLoadUnknown bool
+	cooldownTicks                 int
+	isLoadUnknown, isNearCapacity bool
 	// hasPreroll means that any Charge has had HasPreroll, so that even settled charges can be too low.
 	hasPreroll bool
 	// briefTicks counts down from recentPeriod after the admitted sessions were brief.
@@ -117,12 +117,13 @@ func (l *Ledger) Tick(conditions Conditions) {
 	}
 	l.history.addSample(sample{
 		totals: l.totals, used: sums.Charged.Add(sums.Reserved), capacity: capacity, ownAdmitted: l.own.Totals.Admitted,
-		measuredSlots:   capacity[Workers] - float64(conditions.IdleSlotCount),
-		ownChargedSlots: l.own.Charged[Workers], unrevokedSlots: l.unrevokedSlots,
+		measuredSlots: capacity[Workers] - float64(conditions.IdleSlotCount),
+		turnovers:     [...]turnover{{l.own.Charged[Workers], l.unrevokedSlots}, l.measureClusterTurnover(sums)},
 	})
 	l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
 	l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
 	l.detectBriefSessions()
+	l.isNearCapacity = sums.Charged[Workers] > promisedLoad*l.capacity[Workers]
 	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
@@ -144,6 +145,9 @@ func (l *Ledger) Tick(conditions Conditions) {
 	l.suspendExcess(sums.Charged)
 	l.admitWaitingAccounts()
 }
+
+// IsNearCapacity reports whether the admitted sessions needed more slots than P4 covers at the last Tick.
+func (l *Ledger) IsNearCapacity() bool { return l.isNearCapacity }
 
 // HasHadCapacity reports whether any Tick has had a slot.
 func (l *Ledger) HasHadCapacity() bool { return l.history.sampleCount > 0 }

@@ -304,3 +304,23 @@ func TestTheRateOfTheStoreAppliesAsSoonAsItIsKnown(t *testing.T) {
 	c.advanceTime(claim.TickInterval)
 	require.LessOrEqual(t, countAdmitted(c.startSessions(100, 0, 0)), 21)
 }
+
+func TestBriefSessionsOfOneSchedulerDoNotStarveAnother(t *testing.T) {
+	c := newTestCluster(2, 20)
+	c.isLagging = true
+	waiting := c.startSessions(400, 0, 0)
+	c.advanceTime(5 * time.Second)
+	// Only the first scheduler has seen its sessions end.
+	c.schedulers[0].briefTicks = int(recentPeriod / claim.TickInterval)
+	for range 8 {
+		waiting = slices.DeleteFunc(slices.Clone(waiting), func(listed *testSession) bool {
+			isAdmitted := listed.GetState() == demand.Admitted
+			if isAdmitted {
+				c.schedulers[slices.Index(c.sessions, listed)%2].CloseAccount(listed.Account)
+			}
+			return isAdmitted
+		})
+		c.advanceTime(2 * time.Second)
+	}
+	require.Positive(t, c.schedulers[1].own.Charged[Workers])
+}
