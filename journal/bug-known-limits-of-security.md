@@ -12,3 +12,7 @@
 Nothing was changed. The first three are as [docs/security.md](../docs/security.md) describes them, and no command revokes one token or
 certificate. In the last, the sessions cannot be told from 256 viewers, so the rules for overload apply. Roles, revocation, signed
 manifests and limits for each user would be new features.
+
+Shared manifests and relays had never been checked on separate processes. Nine workers with `--insecure --max-direct-peers 3` served 20 seeks and
+a `warm` of two GCM titles from an S3 mock. The 1.4 MB between them held no chunk key, no manifest text, and none of 200 samples of the plaintext.
+Workers read nearly all ciphertext from the source, so this try says little about bulk reads from peers.

@@ -24,7 +24,7 @@ every such version within seconds of its first play, which stops a stock player.
 **Cost.** After such a loss every title is encoded again on demand, also if the survivor was current or the title is in the cold tier. The store's
 format is 7. The chaos checker no longer excuses a second version after this fault, and accepts 410 for missing segments of earlier versions.
 A tester (a model) found that versions issued during the repair were exempt from P4 and the check of 410 too. Only those issued before
-the operator accepts the loss now are: `TestLossOfMostDisksEndsVersionsAndExcusesNoSecondOne`.
+the operator accepts the loss now are: `TestLossOfMostDisksEndsVersionsAndExcusesNoSecondOne`. Six chaos runs with seven such losses passed that check.
 
 **Tests.** `TestLossOfMostDisksGivesNoURLASecondVersion` in e2e, `TestAcceptedLossEndsTheSeries`,
 `TestSourceOutageServesTheVersionThatSurvivedTheEndOfItsSeries`.

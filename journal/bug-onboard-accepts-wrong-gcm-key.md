@@ -10,4 +10,4 @@
 - **Test:** `TestDestructiveCommandsLoseNoTitleOrKey/onboard/unreadable/wrong_key` in e2e.
 
 A copy of the archive that changes ETags still makes titles without `--portable` fail with `source_damaged`, which names the
-remedy. No wrong bytes are served.
+remedy. No wrong bytes are served. On a running cluster with an S3 mock, the title answered 422, and played after `onboard --force`.
