@@ -546,7 +546,8 @@ func issueWithTwoAuthorities(f *commandFixture) {
 	f.runCommand("certs other")
 	f.writeFile("tls/ca.crt", append(f.readFile("tls/ca.crt"), f.readFile("other/ca.crt")...))
 	f.runCommand("certs tls")
-	require.Equal(f, f.readFile("tls/ca.crt"), f.readFile("tls/node/ca.crt"))
+	certificates := strings.ReplaceAll(string(f.readFile("tls/node/ca.crt")), "# Copied from ../ca.crt\n", "")
+	require.Equal(f, string(f.readFile("tls/ca.crt")), certificates)
 }
 
 func issueConcurrently(f *commandFixture) {
