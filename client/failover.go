@@ -73,6 +73,9 @@ func callWithFailover[Result any](
 			index = silence.responsiveIndex
 		}
 	}
+	if !hasResponse && gateways[0].transport != nil {
+		return call(ctx, gateway{baseURL: c.BaseURL}) // The host can have other addresses by now.
+	}
 	return result, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -123,7 +124,8 @@ func newMultiAddressClient(t *testing.T, hostName string, handlers ...http.Handl
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(func() { _ = server.Close() })
 	}
-	storeAddresses(hostKey{name: hostName, base: http.DefaultTransport.(*http.Transport)}, addresses, &resolvedHost{})
+	host := storeAddresses(hostKey{name: hostName, base: http.DefaultTransport.(*http.Transport)}, addresses, &resolvedHost{})
+	host.resolvedAt = time.Now().Add(time.Hour) // The test sends no DNS query.
 	return &Client{BaseURL: "http://" + net.JoinHostPort(hostName, port)}
 }
 
@@ -141,6 +143,19 @@ func TestClientWithOneURLMovesToAnotherAddressOfItsHost(t *testing.T) {
 		require.NoError(t, err, hostName)
 		require.Equal(t, 6.0, result.ReadyUntilSeconds)
 	}
+}
+
+func TestClientFollowsAChangeOfAllAddresses(t *testing.T) {
+	standard, current := http.DefaultTransport, strings.TrimPrefix(newTestClient(t, respondAsHealthy).BaseURL, "http://")
+	http.DefaultTransport = &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "moved.test:") {
+			address = strings.TrimSuffix(current, "/")
+		}
+		return net.Dial(network, address)
+	}}
+	defer func() { http.DefaultTransport = standard }()
+	_, err := newMultiAddressClient(t, "moved.test", abortConnection, abortConnection).GetTitle(t.Context(), "film")
+	require.NoError(t, err)
 }
 
 func TestDeleteSessionReachesTheGatewayThatTheClientHasLeft(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 )
 
 // resolveInterval is the age at which the addresses of a host name are looked up again.
-const resolveInterval = 30 * time.Second
+const resolveInterval = 5 * time.Second
 
 // gateway is a URL, with the transport that selects one address of its host.
 type gateway struct {
@@ -70,23 +70,23 @@ func (c *Client) findAddressTransports(ctx context.Context) []*http.Transport {
 		}
 	}
 	key := hostKey{name: target.Hostname(), base: base}
-	cached, isCached := resolvedHosts.Load(key)
-	if !isCached {
-		return resolveHost(ctx, key, &resolvedHost{}).transports
+	host := &resolvedHost{}
+	if cached, isCached := resolvedHosts.Load(key); isCached {
+		host = cached.(*resolvedHost)
 	}
-	host := cached.(*resolvedHost)
-	if time.Since(host.resolvedAt) > resolveInterval &&
-		resolvedHosts.CompareAndSwap(key, host, &resolvedHost{host.addresses, host.transports, time.Now()}) {
-		go resolveHost(context.WithoutCancel(ctx), key, host)
+	if time.Since(host.resolvedAt) > resolveInterval {
+		host = resolveHost(ctx, key, host)
 	}
 	return host.transports
 }
 
-// resolveHost keeps previous if the look-up fails.
+// resolveHost keeps the addresses of previous if the look-up fails.
 func resolveHost(ctx context.Context, key hostKey, previous *resolvedHost) *resolvedHost {
+	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+	defer cancel()
 	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", key.name)
 	if err != nil {
-		return previous
+		addresses = previous.addresses
 	}
 	return storeAddresses(key, addresses, previous)
 }

@@ -103,6 +103,20 @@ func TestNginxHoldsARequestBeyondItsLimitOfRedirects(t *testing.T) {
 	require.Len(t, result.Header["Cache-Control"], 1, "nginx keeps this header of each redirect")
 }
 
+func TestDrainingGatewaysFinishTheRequestsOfNginx(t *testing.T) {
+	t.Parallel()
+	cluster, proxy, title := startProxiedCluster(t, "--workers=1")
+	require.NoError(t, cluster.StopNode(t.Context(), "worker-0", syscall.SIGKILL))
+	go func() {
+		for count := 0.0; count == 0 && t.Context().Err() == nil; time.Sleep(serverPollInterval) {
+			count, _ = cluster.SumMetric(t.Context(), "gateway", "playhead_gateway_held_requests")
+		}
+		_, _ = cluster.SignalNode("gateway-0", syscall.SIGTERM), cluster.SignalNode("gateway-1", syscall.SIGTERM)
+	}()
+	_, err := proxy.GetSegment(t.Context(), client.SegmentRequest{URL: title.Renditions[0].FormatSegmentURL(50)})
+	require.ErrorContains(t, err, "503 busy")
+}
+
 // startRelay forwards connections to target until cutLink is called.
 func startRelay(t *testing.T, target string) (address string, cutLink func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -8,5 +8,7 @@
 - **Follow-up:** a tester (a model) saw downloads restart on a slow link, probably because the check queued behind the body. Arriving bytes now count as an answer.
 - **Follow-up:** without `FallbackURLs`, each address of the URL's host now counts as a gateway, unless a proxy or a custom transport chooses it.
   `DeleteSession` also goes to the gateways that calls have left, where the demand stayed until it expired. Both were found by reading, and tested against stub servers.
-- **Cost:** a held request adds a health check every 0.4 s. A host name is looked up every 30 s. After a silent gateway, `DeleteSession` takes up to 0.6 s.
+- **Regression,** found by a tester (a model): a call used the cached addresses at any age, and failed after all had changed. A call now waits
+  for the look-up, and dials the name itself if no address responds. `TestClientFollowsAChangeOfAllAddresses`.
+- **Cost:** a held request adds a health check every 0.4 s. A host name is looked up every 5 s, for up to 0.6 s. After a silent gateway, `DeleteSession` takes up to 0.6 s.
 - **Tests:** client/failover_test.go, and `TestEveryRetryableErrorOfAnIsolatedGatewayNamesTheIsolation`.

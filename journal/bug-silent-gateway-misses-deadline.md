@@ -13,9 +13,12 @@
   headers, so the gateway answers a held request every 0.5 s with an internal redirect, and nginx has a timeout of 1.3 s. The handler runs once through
   all these polls, so originals, probes and `Server-Timing` are covered. That replaces the subrequest, except for a segment's authorization.
   In ten runs with 16 held requests, none took over 3 s. A first version set `Cache-Control` on the redirects, which nginx adds to the response.
+- **Regressions,** found by a tester (a model). At SIGTERM of the only gateway, the next poll found no listener and answered 502. The listener now stays open
+  for polls, and new requests lose their connection (`TestDrainingGatewaysFinishTheRequestsOfNginx`). And the last poll could be nginx's periodic retry
+  of a silent gateway, which took 96 s. The subrequest precedes that poll again. That has no test, because it depends on the phase of nginx's clock.
 - **Open:** nginx allows 10 internal redirects, so a request that has been held for 4 s has the long timeout again. So has one beyond 2,000 polls a second.
   Polling in subrequests would reach 44 s, but each poll keeps its buffer until the request ends; it was not built. `long_hold_stays_on_silent_gateway` shows it.
 - **Cost:** up to 8 more exchanges for a held request. A cold segment with an encode wait of 1.74 s took 1.75 s. A gateway that is 0.8 s behind loses its sessions
-  for 2 s. At SIGTERM, its held requests move to another gateway, or fail if there is none.
+  for 2 s. After 1.3 s of silence within a body, nginx aborts the transfer, and the client must repeat it.
 - **Test:** `TestNginxLeavesASilentGatewayWithinTheMustDeadline` and `TestNginxMovesHeldRequestsFromASilentGateway` in e2e, package longpoll, `TestAuthorizationWithFailoverNeverOutlastsItsTimeout`,
   `TestViewerLeavesFailedGateway`, and the two tests of "a request without a response" in web/test/recovery.test.js.

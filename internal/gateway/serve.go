@@ -51,8 +51,9 @@ func refuseLongRedirects(handler http.Handler) http.Handler {
 func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.Listener, logger *slog.Logger) error {
 	requestContext, failRequests := context.WithCancelCause(context.Background())
 	defer failRequests(errDraining)
+	polled := longpoll.WrapHandler(refuseLongRedirects(handler))
 	server := &http.Server{
-		Handler: longpoll.WrapHandler(refuseLongRedirects(handler)), ReadHeaderTimeout: readHeaderTimeout,
+		Handler: polled, ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout: transferTimeout, WriteTimeout: transferTimeout,
 		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		BaseContext: func(net.Listener) context.Context { return requestContext },
@@ -74,6 +75,7 @@ func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.L
 	defer time.AfterFunc(drainTimeout, func() { failRequests(errDraining) }).Stop()
 	shutdownContext, cancel := context.WithTimeout(context.Background(), drainTimeout+closeTimeout)
 	defer cancel()
+	polled.DrainRequests(shutdownContext)
 	if err := server.Shutdown(shutdownContext); err != nil {
 		logger.Warn("closing connections that did not drain", "error", err)
 	}

@@ -30,7 +30,7 @@ type exchange struct {
 	selected poll
 }
 
-func startExchange(handler http.Handler, request *http.Request) *exchange {
+func startExchange(handler http.Handler, request *http.Request, onEnd func()) *exchange {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(request.Context()))
 	e := &exchange{cancel: cancel, polls: make(chan poll), ended: make(chan any, 1), header: http.Header{}}
 	request = request.Clone(context.WithValue(ctx, exchangeKey{}, e))
@@ -41,6 +41,7 @@ func startExchange(handler http.Handler, request *http.Request) *exchange {
 				cause = fmt.Sprintf("%v\n%s", cause, debug.Stack())
 			}
 			cancel(nil)
+			onEnd()
 			e.ended <- cause
 		}()
 		handler.ServeHTTP(e, request)

@@ -5,13 +5,17 @@ package longpoll
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -30,26 +34,33 @@ const (
 	resumeTimeout = 2 * time.Second
 	// maxBodyBytes is the proxy's client_max_body_size.
 	maxBodyBytes = 64 << 10
+
+	drainCheckInterval = 10 * time.Millisecond
 )
 
 // requestKey includes the credentials, so that an ID grants no access.
 type requestKey struct{ id, method, uri, authorization string }
 
-type pollHandler struct {
+// Handler is safe for concurrent use.
+type Handler struct {
 	inner   http.Handler
 	limiter *rate.Limiter
 	// redirected maps a requestKey to its *redirect.
 	redirected sync.Map
+	// runningCount counts the exchanges whose handler has not returned.
+	runningCount atomic.Int64
+	isDraining   atomic.Bool
 }
 
 // WrapHandler returns a handler that serves the requests with pollHeader in polls, and passes others to inner unchanged.
-func WrapHandler(inner http.Handler) http.Handler {
-	return &pollHandler{inner: inner, limiter: rate.NewLimiter(maxPollsPerSecond, maxPollsPerSecond)}
+func WrapHandler(inner http.Handler) *Handler {
+	return &Handler{inner: inner, limiter: rate.NewLimiter(maxPollsPerSecond, maxPollsPerSecond)}
 }
 
-func (h *pollHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	value := request.Header.Get(pollHeader)
 	if value == "" || request.ContentLength < 0 || request.ContentLength > maxBodyBytes {
+		h.abortIfDraining()
 		h.inner.ServeHTTP(writer, request)
 		return
 	}
@@ -67,7 +78,9 @@ func (h *pollHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if resumed, isKnown := h.redirected.LoadAndDelete(key); isKnown {
 		current = resumed.(*redirect).exchange
 	} else {
-		current = startExchange(h.inner, request)
+		h.abortIfDraining()
+		h.runningCount.Add(1)
+		current = startExchange(h.inner, request, func() { h.runningCount.Add(-1) })
 	}
 	var timeout <-chan time.Time
 	if !strings.HasSuffix(value, lastPollSuffix) {
@@ -85,10 +98,23 @@ func (h *pollHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	writer.WriteHeader(http.StatusServiceUnavailable)
 }
 
+// DrainRequests waits until no request needs another poll, or ctx is done. From its call on, new requests lose their connection.
+func (h *Handler) DrainRequests(ctx context.Context) {
+	for h.isDraining.Store(true); h.runningCount.Load() > 0 && ctx.Err() == nil; {
+		_ = wait.Sleep(ctx, drainCheckInterval)
+	}
+}
+
+func (h *Handler) abortIfDraining() {
+	if h.isDraining.Load() {
+		panic(http.ErrAbortHandler)
+	}
+}
+
 // redirect is the time between two polls. Its address keeps the timer of an earlier one from ending the exchange.
 type redirect struct{ exchange *exchange }
 
-func (h *pollHandler) awaitNextPoll(key requestKey, current *exchange) {
+func (h *Handler) awaitNextPoll(key requestKey, current *exchange) {
 	pending := &redirect{current}
 	if replaced, exists := h.redirected.Swap(key, pending); exists {
 		replaced.(*redirect).exchange.abandonRequest()
