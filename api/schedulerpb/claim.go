@@ -83,6 +83,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
 		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(), IsInputBound: encoded.IsInputBound,
 		AudioTrack: uint32(encoded.AudioTrack), AudioStart: encoded.AudioSegments.Start, AudioEnd: encoded.AudioSegments.End,
+		NeedsCompleteProbe: encoded.NeedsCompleteProbe,
 	}
 	for _, next := range encoded.NextParts {
 		message.NextPartEnds = append(message.NextPartEnds, uint32(next.End))
@@ -110,7 +111,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		Segments: segment.Range{Start: x.GetStart(), End: x.GetEnd()}, Tier: demand.Tier(x.GetTier()),
 		Part: segment.Part{Start: uint8(x.GetPartStart()), End: uint8(x.GetPartEnd())}, IsBlocking: x.GetIsBlocking(),
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
-		Age: DecodeDuration(x.GetAgeUs()), IsInputBound: x.GetIsInputBound(),
+		Age: DecodeDuration(x.GetAgeUs()), IsInputBound: x.GetIsInputBound(), NeedsCompleteProbe: x.GetNeedsCompleteProbe(),
 		AudioTrack: segment.Track(x.GetAudioTrack()), AudioSegments: segment.Range{Start: x.GetAudioStart(), End: x.GetAudioEnd()},
 	}
 	switch segments := decoded.Segments; {

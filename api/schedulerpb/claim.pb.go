@@ -35,16 +35,17 @@ type Claim struct {
 	PartStart  uint32                 `protobuf:"varint,10,opt,name=part_start,json=partStart,proto3" json:"part_start,omitempty"`
 	PartEnd    uint32                 `protobuf:"varint,11,opt,name=part_end,json=partEnd,proto3" json:"part_end,omitempty"`
 	// Two values for each continuation: cost and interval.
-	ContinuationsUs []int64         `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
-	OtherParts      []*PartLocation `protobuf:"bytes,13,rep,name=other_parts,json=otherParts,proto3" json:"other_parts,omitempty"`
-	AgeUs           int64           `protobuf:"zigzag64,14,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	IsInputBound    bool            `protobuf:"varint,15,opt,name=is_input_bound,json=isInputBound,proto3" json:"is_input_bound,omitempty"`
-	AudioTrack      uint32          `protobuf:"varint,16,opt,name=audio_track,json=audioTrack,proto3" json:"audio_track,omitempty"`
-	AudioStart      uint32          `protobuf:"varint,17,opt,name=audio_start,json=audioStart,proto3" json:"audio_start,omitempty"`
-	AudioEnd        uint32          `protobuf:"varint,18,opt,name=audio_end,json=audioEnd,proto3" json:"audio_end,omitempty"`
-	NextPartEnds    []uint32        `protobuf:"varint,19,rep,packed,name=next_part_ends,json=nextPartEnds,proto3" json:"next_part_ends,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ContinuationsUs    []int64         `protobuf:"varint,12,rep,packed,name=continuations_us,json=continuationsUs,proto3" json:"continuations_us,omitempty"`
+	OtherParts         []*PartLocation `protobuf:"bytes,13,rep,name=other_parts,json=otherParts,proto3" json:"other_parts,omitempty"`
+	AgeUs              int64           `protobuf:"zigzag64,14,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	IsInputBound       bool            `protobuf:"varint,15,opt,name=is_input_bound,json=isInputBound,proto3" json:"is_input_bound,omitempty"`
+	AudioTrack         uint32          `protobuf:"varint,16,opt,name=audio_track,json=audioTrack,proto3" json:"audio_track,omitempty"`
+	AudioStart         uint32          `protobuf:"varint,17,opt,name=audio_start,json=audioStart,proto3" json:"audio_start,omitempty"`
+	AudioEnd           uint32          `protobuf:"varint,18,opt,name=audio_end,json=audioEnd,proto3" json:"audio_end,omitempty"`
+	NextPartEnds       []uint32        `protobuf:"varint,19,rep,packed,name=next_part_ends,json=nextPartEnds,proto3" json:"next_part_ends,omitempty"`
+	NeedsCompleteProbe bool            `protobuf:"varint,20,opt,name=needs_complete_probe,json=needsCompleteProbe,proto3" json:"needs_complete_probe,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -208,6 +209,13 @@ func (x *Claim) GetNextPartEnds() []uint32 {
 		return x.NextPartEnds
 	}
 	return nil
+}
+
+func (x *Claim) GetNeedsCompleteProbe() bool {
+	if x != nil {
+		return x.NeedsCompleteProbe
+	}
+	return false
 }
 
 type PartLocation struct {
@@ -877,7 +885,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xe2\x04\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\x94\x05\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -903,7 +911,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vaudio_start\x18\x11 \x01(\rR\n" +
 	"audioStart\x12\x1b\n" +
 	"\taudio_end\x18\x12 \x01(\rR\baudioEnd\x12$\n" +
-	"\x0enext_part_ends\x18\x13 \x03(\rR\fnextPartEnds\"8\n" +
+	"\x0enext_part_ends\x18\x13 \x03(\rR\fnextPartEnds\x120\n" +
+	"\x14needs_complete_probe\x18\x14 \x01(\bR\x12needsCompleteProbe\"8\n" +
 	"\fPartLocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +

@@ -42,6 +42,8 @@ type Probe struct {
 	IndexPages [][]byte
 	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
 	HasStaleSidecars bool
+	// IsIncomplete means that the probe has met a missing or damaged chunk.
+	IsIncomplete bool
 	// NeedsAudit asks for a call of Auditor.Audit in the background.
 	NeedsAudit bool
 }

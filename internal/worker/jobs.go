@@ -46,7 +46,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	partID := started.ID
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part, NextParts: started.NextParts,
-		AudioTrack: started.AudioTrack, AudioSegments: started.AudioSegments,
+		AudioTrack: started.AudioTrack, AudioSegments: started.AudioSegments, NeedsCompleteProbe: started.NeedsCompleteProbe,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
 		IsDue:    started.Slack < segment.Duration,
 		Slack:    started.Slack,

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -25,6 +26,9 @@ const (
 
 // failure records the failed attempts at one segment.
 type failure struct {
+	// hadIncompleteProbe means that a later success proves no fault of a worker: that probe can lack the same chunk.
+	hadIncompleteProbe bool
+
 	err          error
 	failedAt     time.Duration
 	attemptCount int
@@ -60,6 +64,10 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	t.statistics.FailureCount++
+	isReview := held.Track == segment.TrackManifest && index > 0
+	if isReview && err != nil && strings.HasSuffix(err.Error(), segment.ReviewRejectionSuffix) {
+		err = problem.Errorf(problem.Busy, "%s", err.Error()) // A rolling upgrade is no fault of the worker.
+	}
 	backoff := minTrackBackoff << min(failedTrack.failureCount, maxBackoffDoublings)
 	failedTrack.resumesAt[demand.Background] = t.now + backoff
 	if problem.GetCode(err) == problem.SourceUnavailable {
@@ -83,7 +91,8 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	failed.workers = nil
-	if held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone() {
+	isPostponed := isReview && problem.GetCode(err) == problem.Busy // Viewers get the stored version meanwhile.
+	if !isPostponed && (held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone()) {
 		t.statistics.recordFinalFailure(t.now, held.Title.ID, err)
 	}
 	failedTrack.title.hasFailure = true

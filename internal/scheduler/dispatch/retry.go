@@ -1,7 +1,9 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -31,6 +33,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy {
 		return false
 	}
+	failed.hadIncompleteProbe = failed.hadIncompleteProbe || strings.HasSuffix(fmt.Sprint(failed.err), claim.IncompleteProbeMessage)
 	// A worker that fails again, while the others are busy, confirms nothing.
 	if !slices.Contains(failed.workers, held.holder) {
 		failed.workers = append(failed.workers, held.holder)
@@ -60,8 +63,10 @@ func (t *leaseTable) pushRetries() {
 	t.retries = slices.DeleteFunc(t.retries, func(listed retry) bool {
 		if listed.failed.track.ready.Contains(listed.index) {
 			for _, suspect := range listed.failure.workers {
-				t.pool.recordWorkerFault(suspect, listed.failure.err)
-				suspect.faults.isSharedOutage = listed.failure.isSharedOutage(t.now)
+				if !listed.failure.hadIncompleteProbe {
+					t.pool.recordWorkerFault(suspect, listed.failure.err)
+					suspect.faults.isSharedOutage = listed.failure.isSharedOutage(t.now)
+				}
 			}
 			return true
 		}

@@ -9,8 +9,10 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 var errDamaged = problem.Errorf(problem.SourceDamaged, "no frames")
@@ -77,5 +79,37 @@ func TestTwoOutdatedCopiesLeaveTheSegmentToAThirdWorker(t *testing.T) {
 		}})
 		require.Empty(t, h.failures)
 		granted = requireClaims(t, "a:199", h.sendReport(next, claim.Report{RequestCount: 1}))[0]
+	}
+}
+
+func TestAnIncompleteProbeNeedsASecondWorker(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	requestProbe := func(id string) claim.Claim {
+		h.reportSlots(1, claim.IdleSlack)
+		return h.stateDemand(1, demand.Demand{
+			Title: newTitle(id), Tracks: []segment.Track{segment.TrackManifest},
+			Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
+		})[0]
+	}
+	alone := requestProbe("a")
+	require.False(t, alone.NeedsCompleteProbe)
+	h.completeClaim(alone, time.Second)
+	for _, id := range []string{"b", "c", "d", "e"} {
+		h.reportSlots(2, -time.Minute)
+		first := requestProbe(id)
+		require.True(t, first.NeedsCompleteProbe)
+		h.reportSlots(2, claim.IdleSlack)
+		second := h.sendReport(h.holders[first.ID], claim.Report{Outcomes: []claim.Outcome{{
+			ID: first.ID, Key: getFirstKey(first), Kind: claim.Failed,
+			Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
+		}}})[0]
+		require.NotEqual(t, h.holders[first.ID], h.holders[second.ID])
+		require.False(t, second.NeedsCompleteProbe)
+		h.completeClaim(second, time.Second)
+	}
+	require.Empty(t, h.failures)
+	status, _ := h.BuildStatus(func() {})
+	for _, node := range status.Nodes {
+		require.NotContains(t, node.Detail, "fails where")
 	}
 }

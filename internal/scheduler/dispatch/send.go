@@ -1,6 +1,9 @@
 package dispatch
 
-import "github.com/dimora/playhead/internal/claim"
+import (
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/segment"
+)
 
 // pushClaim returns nil, and sends nothing, unless planned can take a slot of target.
 func (t *leaseTable) pushClaim(target *worker, first *cursor, planned claim.Claim) *lease {
@@ -42,6 +45,8 @@ func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Cla
 		holder.inputBoundCount++
 		t.pool.rankWorker(holder)
 	}
+	planned.NeedsCompleteProbe = planned.Track == segment.TrackManifest &&
+		first.track.ensurePending(first.index).failure == nil && t.pool.findTargetExcept(holder) != nil
 	planned.ID = t.allocateClaimIDs(1 + len(planned.NextParts))
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)

@@ -61,6 +61,8 @@ type Task struct {
 	// AudioTrack and AudioSegments are those of claim.Claim.
 	AudioTrack    segment.Track
 	AudioSegments segment.Range
+	// NeedsCompleteProbe is that of claim.Claim.
+	NeedsCompleteProbe bool
 	// PartsToJoin, if set, holds the result of each part of the one segment, which then needs no encode.
 	PartsToJoin [][]byte
 	// Part, NextParts, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
@@ -39,8 +40,8 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		}
 		examineSource = e.reviewSource
 	} else if index > 0 {
-		return fmt.Errorf("the review has probe revision %d, expected %d: gateways and workers need the same release",
-			index, segment.ProbeRevision)
+		return fmt.Errorf("the review has probe revision %d, expected %d: %s",
+			index, segment.ProbeRevision, segment.ReviewRejectionSuffix)
 	}
 	if index == 0 && !task.Title.Generation.IsFirst() {
 		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
@@ -53,6 +54,8 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	endChunks, err := waitForEndChunks()
 	if err := cmp.Or(err, probeErr); err != nil {
 		return err
+	} else if probe.IsIncomplete && task.NeedsCompleteProbe {
+		return problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)
 	}
 	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks, probe.Manifest.IsProvisional = index, endChunks, isProvisional
 	if onPublished := task.OnPublished; probe.NeedsAudit {

@@ -10,7 +10,6 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -32,12 +31,8 @@ func TestAReviewThatAnOlderWorkerRejectsIsNoFault(t *testing.T) {
 		return claims
 	})
 	require.NotEmpty(t, attempts)
-	var symptom error
 	status, _ := h.BuildStatus(func() {})
 	for _, fault := range status.Faults {
-		if fault.Health == client.HealthFailing {
-			symptom = errors.New(fault.Detail)
-		}
+		require.NotEqual(t, client.HealthFailing, fault.Health, fault.Detail)
 	}
-	knownbug.Expect(t, symptom)
 }

@@ -1,0 +1,14 @@
+# One worker that lacked a chunk published an incomplete probe
+
+**Found by** an independent tester (a model) of the core.
+
+**Symptom.** S3 answered 404 for the last chunks to one of three workers. Viewers of up to 9 of 24 intact titles got 410 during playback.
+
+**Cause.** A probe around a missing chunk succeeds, so no second worker confirmed the damage. The first job on another worker superseded the version.
+
+**Fix.** If another worker takes claims, the first claim of a probe has `NeedsCompleteProbe`, and fails at a missing or damaged chunk. The retry publishes
+whatever it can read. Its success does not count against the first worker.
+
+**Cost.** A damaged title is probed twice. After 2 s without a slot on another worker, the first one can take the retry.
+
+**Test.** `TestAnIncompleteProbeNeedsASecondWorker`.
