@@ -34,7 +34,7 @@ type Video struct {
 	Crop          Crop `json:",omitzero"`
 	// HasLaterSize means that the first frames, and so the codec configuration, have another size.
 	HasLaterSize bool `json:",omitempty"`
-	// HasAllSizes means that a full probe has compared the sizes of all keyframes.
+	// HasAllSizes means that a full probe has compared the sizes of all keyframes, and the intervals of all frames.
 	HasAllSizes bool `json:",omitempty"`
 	// PixelAspectRatio is the width of a stored pixel divided by its height.
 	PixelAspectRatio float64
@@ -43,6 +43,8 @@ type Video struct {
 	// Orientation is that of the first frame.
 	Orientation
 	OrientationSource OrientationSource `json:",omitempty"`
+	// InheritedOrientations replaces Orientation for the open GOPs whose keyframes have no display orientation message.
+	InheritedOrientations OrientationTable `json:",omitempty"`
 	// MayBeInterlaced means that some frames can carry the interlaced flag.
 	MayBeInterlaced bool
 	// FieldOrder is "tff" or "bff" if the container marks the video as interlaced, but the frames do not.
@@ -67,6 +69,7 @@ type Video struct {
 	// HasInBandSets means that the probe has found a parameter set in a packet, so a seek can skip others.
 	HasInBandSets bool `json:",omitempty"`
 	// HasOpenGOPs explains HasInBandSets: muxers repeat the parameter sets of H.264 only before IDR pictures.
+	// It is false if a keyframe that the probe has failed to read can be one.
 	HasOpenGOPs bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`

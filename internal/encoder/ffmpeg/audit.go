@@ -3,7 +3,6 @@ package ffmpeg
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -42,7 +40,7 @@ func (d *titleData) startAudit(job encoder.Job) {
 func (e *Encoder) Audit(ctx context.Context, job encoder.Job, reportProgress func(auditedUntil time.Duration) error) error {
 	ctx = process.MarkConfidential(source.MarkSingleUse(ctx), job.File.IsEncrypted())
 	err := e.runDiagnosed(ctx, func() error { return e.auditPassages(ctx, job, reportProgress) })
-	if errors.Is(err, mpeg.ErrProgramChanged) {
+	if contradictsMPEGSamples(err) {
 		return fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, err)
 	} else if isDecodingFailure(err) {
 		// A job that waits for the audit would answer a wrapped decoding failure with another input.
@@ -95,7 +93,7 @@ func (e *Encoder) auditPassage(
 		if err != nil {
 			return err
 		} else if extents := search.listHeadExtents(pages, job.File.Size()); len(extents) > 0 {
-			return auditHeads(newHeadScan(ctx, search, job.File, sparseSource, extents), reportProgress)
+			return auditHeads(newHeadScan(ctx, search, job.File, sparseSource, extents), pages, reportProgress)
 		}
 	}
 	scanner := probe.Scanner{Runner: e.runner, Source: reader.source, Description: description}
@@ -125,7 +123,7 @@ func (r *titleReader) loadExtentPages() (pages container.Pages, err error) {
 }
 
 // auditHeads continues past a missing or damaged chunk, because a change after it must supersede the version too.
-func auditHeads(scan *headScan, reportProgress func(time.Duration) error) error {
+func auditHeads(scan *headScan, pages container.Pages, reportProgress func(time.Duration) error) error {
 	var checkedCount int
 	var auditedUntil time.Duration
 	checkHeads := func() error {
@@ -153,7 +151,8 @@ func auditHeads(scan *headScan, reportProgress func(time.Duration) error) error 
 		return err
 	}
 	err = fmt.Errorf("the parameter sets after %s are unknown: %w", auditedUntil.Round(time.Second), scan.file.getFirstError())
-	if video := scan.search.video; video.HasOpenGOPs && !video.MayHideSetChange() {
+	video := scan.search.video
+	if video.HasOpenGOPs && !video.MayHideSetChange() && !scan.search.mayLackIDR(pages, scan.listPackets()) {
 		auditedUntil = video.End - scan.search.data.Description.Origin
 	}
 	return cmp.Or(reportProgress(auditedUntil), err)

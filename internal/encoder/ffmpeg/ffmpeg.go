@@ -18,7 +18,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -126,6 +125,7 @@ func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source
 		if result, err = e.probeFile(ctx, title, recorder); err != nil {
 			result, err = e.probeReadablePrefix(ctx, title, recorder, err)
 		}
+		result.IsIncomplete = recorder.getFirstError() != nil
 		return err
 	})
 	return result, err
@@ -179,7 +179,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if err == nil && !transcodeJob.Segments.IsEmpty() {
 		err = reader.encodeRun(ctx, transcodeJob)
 	}
-	if errors.Is(err, mpeg.ErrProgramChanged) {
+	if contradictsMPEGSamples(err) {
 		err = fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, err)
 	} else if isDecodingFailure(err) {
 		err = problem.Errorf(problem.SourceDamaged, "the source cannot be decoded: %w", err)

@@ -52,7 +52,10 @@ func (s *parameterSearch) summarizeSamples(excerpt *container.Excerpt, prefixByt
 			payload, err := excerpt.ReadPayload(s.reader, sample)
 			if err != nil {
 				return packets, ignoreDamage(err)
-			} else if packet = s.SummarizePacket(payload, getSampleTime(excerpt, index), sample.IsKeyframe); packet.HasSlice() {
+			} else if s.visitPacket != nil {
+				s.visitPacket(payload)
+			}
+			if packet = s.SummarizePacket(payload, getSampleTime(excerpt, index), sample.IsKeyframe); packet.HasSlice() {
 				break
 			}
 		}
@@ -257,7 +260,11 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	if search == nil {
 		return nil
 	}
+	hasOrientationMessage := search.watchOrientationMessages()
 	packets, err := p.summarizeForProbe(ctx, search)
+	if err == nil && video.HasAllInheritedSets && hasOrientationMessage.Load() {
+		video.InheritedOrientations, err = search.withReader(container.NewReader(p.source)).findInheritedOrientations()
+	}
 	video.InheritedSets = search.FindChanges(nil, packets)
 	if stored := p.storedVideo; stored != nil && stored.HasAllInheritedSets && !video.HasAllInheritedSets &&
 		len(stored.InheritedSets) >= len(video.InheritedSets) {
@@ -268,6 +275,7 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	video.HasInBandSets = video.HasInBandSets || len(video.InheritedSets) > 0 || hasInBandSets(packets)
 	if err == nil && video.HasInBandSets && video.Codec == "h264" {
 		video.HasOpenGOPs, err = search.withReader(container.NewReader(p.source)).hasOpenGOPs(p.pages)
+		video.HasOpenGOPs = video.HasOpenGOPs && (video.AwaitsAudit || !search.mayLackIDR(p.pages, packets))
 	}
 	if video.InheritedSets.CountBytes() > maxInheritedSetBytes {
 		return problem.Errorf(problem.UnsupportedMedia,
@@ -288,6 +296,29 @@ func (s *parameterSearch) hasOpenGOPs(pages container.Pages) (bool, error) {
 		found, err = s.readKeyframe(extents[len(extents)-1].Start+media.TimestampPrecision, 1)
 	}
 	return err == nil && container.HasNonIDRSlice(found.packets[0], s.video.NALLengthSize), ignoreDamage(err)
+}
+
+// mayLackIDR reports whether packets lacks a keyframe at which another encode can start.
+// A keyframe that the index shows after the next packet is open, and so continues its encode.
+func (s *parameterSearch) mayLackIDR(pages container.Pages, packets []inheritance.Packet) bool {
+	var readTimes []time.Duration
+	for _, packet := range packets {
+		if packet.IsKeyframe {
+			readTimes = append(readTimes, packet.Time)
+		}
+	}
+	slices.Sort(readTimes)
+	var previous container.Extent
+	for extent := range s.data.getIndex().ListExtents(pages, &s.video.Stream, s.source.Size()) {
+		if previous.StartsWithKeyframe && extent.Start > previous.Start && previous.Start > s.video.Start {
+			index, _ := slices.BinarySearch(readTimes, previous.Start-media.TimestampPrecision)
+			if index < len(readTimes) && readTimes[index] > previous.Start+media.TimestampPrecision {
+				return true
+			}
+		}
+		previous = extent
+	}
+	return false
 }
 
 // checkSeeks fails with encoder.ErrNeedsFullProbe if a job would not find the parameter sets that one of packets inherits.

@@ -50,27 +50,6 @@ func padTransportStream(data []byte, streamID uint16, sizeBytes int) (padded []b
 	return padded
 }
 
-func TestForwardJumpsBetweenTheSamplesAreRemoved(t *testing.T) {
-	t.Parallel()
-	const partCount, partSeconds = 7, 90
-	var data []byte
-	for index := range partCount {
-		data = append(data, generateFile(t, "ts", "-f lavfi -i color=s=64x48:r=5:d=%d -g 1 -output_ts_offset %d",
-			partSeconds, (partSeconds+10)*index+index*(index+1)/2)...)
-	}
-	require.InDelta(t, partCount*partSeconds, probeTitle(t, data).Manifest.Duration.Seconds(), 1)
-	duration := probeTitle(t, padTransportStream(data, 0x100, 280<<20)).Manifest.Duration
-	expectSymptom(t, duration.Seconds() > partCount*partSeconds+1, "the title lasts %s, expected 630s", duration)
-}
-
-func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=96x64:r=30:d=320 "+
-		"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v rawvideo"))
-	rate := title.Manifest.Tracks[0].FrameRate
-	expectSymptom(t, rate.Frames < 30*rate.Seconds, "the frame rate is %v, expected 30 fps", rate)
-}
-
 func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
 	t.Parallel()
 	var joined []byte
@@ -89,14 +68,6 @@ func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 10))), float32(0.05))
 	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
 	expectSymptom(t, peak < 0.01, "segment 195 is silent")
-}
-
-func TestOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
-	t.Parallel()
-	source := orientedSource{"h264", "mkv", "open-gop=1:bframes=2", 175, map[int]orientationMessage{40: halfTurnMessage}}
-	title := probeTitle(t, source.generateSource(t))
-	pixels := runFFmpeg(t, title.encodeWithInit(t, segment.Track360p, 2), "-i - -vf crop=2:2:0:0,format=gray -f rawvideo -")
-	expectSymptom(t, pixels[0] > 127, "segment 2 has the orientation of the first frame")
 }
 
 func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {

@@ -121,3 +121,37 @@ func TestReplacementHasTheOrientationOfTheOriginal(t *testing.T) {
 	require.Len(t, isReplaced, 2)
 	source.requireOrientations(t, slices.Concat(segments...), title.Manifest.FindTrack(segment.TrackOriginal))
 }
+
+// isUpright reports whether the segment at index starts with the marker at its top left.
+func (title *testTitle) isUpright(t *testing.T, index uint32) bool {
+	file := title.encodeWithInit(t, segment.Track360p, index)
+	return runFFmpeg(t, file, "-i - -vf crop=2:2:0:0,format=gray -f rawvideo -")[0] > 127
+}
+
+func TestOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
+	t.Parallel()
+	const fillerParameters = "bitrate=9000:vbv-maxrate=9000:vbv-bufsize=1000:filler=1"
+	messages := map[int]orientationMessage{40: halfTurnMessage, 160: cancelMessage}
+	for name, source := range map[string]orientedSource{
+		"h264":    {"h264", "mkv", "open-gop=1:bframes=2", 275, messages},
+		"hevc":    {"hevc", "mp4", "log-level=none:pools=1:open-gop=1", 275, messages},
+		"sampled": {"h264", "mp4", "open-gop=1:bframes=1:b-bias=-100:" + fillerParameters, 275, messages},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, source.generateSource(t))
+			if name == "sampled" {
+				title.requireFullProbe(t, 1)
+			}
+			require.False(t, title.isUpright(t, 2))
+			require.False(t, title.isUpright(t, 3))
+			require.True(t, title.isUpright(t, 4))
+		})
+	}
+}
+
+func TestUnindexedOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
+	t.Parallel()
+	source := orientedSource{"h264", "ts", "open-gop=1:bframes=2", 175, map[int]orientationMessage{40: halfTurnMessage}}
+	expectSymptom(t, probeTitle(t, source.generateSource(t)).isUpright(t, 2), "segment 2 has the orientation of the first frame")
+}

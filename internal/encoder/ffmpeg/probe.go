@@ -129,7 +129,9 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		return nil
 	case description.IsMPEG():
-		description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)
+		if p.data.HasAllJumps = p.readsEveryPacket; !p.data.HasAllJumps {
+			description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)
+		}
 		return p.measureMPEGEnds(ctx)
 	case description.Format == media.FormatMatroska && p.metadata != nil:
 		p.data.Matroska, err = matroska.BuildIndex(p.metadata, container.NewReader(p.source), description, &p.pages)

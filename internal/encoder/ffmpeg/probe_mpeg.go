@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -14,7 +15,7 @@ func (p *titleProbe) scanMPEG(ctx context.Context) error {
 	head := p.data.Description
 	filter := mpeg.NewOutlierFilter(mpeg.SelectStreams(p.source, head.ProgramStreamIDs), head)
 	program := filter.OpenView()
-	layout, lateStreams, err := mpeg.ScanLayout(program, head)
+	layout, lateStreams, err := mpeg.ScanLayout(program, head, p.readsEveryPacket)
 	if err != nil {
 		return err
 	}
@@ -78,4 +79,9 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 		video.End = max(video.End, excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration))
 	}
 	return nil
+}
+
+// contradictsMPEGSamples reports whether err is that of a read that has met what the samples of the probe missed.
+func contradictsMPEGSamples(err error) bool {
+	return errors.Is(err, mpeg.ErrProgramChanged) || errors.Is(err, mpeg.ErrMissedJump)
 }

@@ -33,6 +33,8 @@ type titleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	mpeg.Layout
+	// HasAllJumps means that Layout is that of a full probe.
+	HasAllJumps bool `json:",omitempty"`
 	// Program is set for a transport stream whose program maps were only sampled.
 	Program *mpeg.Program `json:",omitempty"`
 	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
@@ -99,6 +101,8 @@ type titleReader struct {
 	hasDecoderFailed bool
 	// hasAudioDecoderFailed is set by encodeAudio.
 	hasAudioDecoderFailed bool
+	// visitPacket, if set, is called concurrently with the bytes that summarizeSamples reads.
+	visitPacket func(payload []byte)
 	// hold is nil in a probe.
 	hold *seekHold
 	// waitForSeekCheck is set by startSeekCheck.
@@ -123,10 +127,12 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	var outliers *mpeg.OutlierFilter
 	if data.Description.IsMPEG() {
 		outliers = mpeg.NewOutlierFilter(program, data.Description)
-		program = outliers.OpenView()
+		if program = mpeg.ApplySpans(outliers.OpenView(), data.Spans); !data.HasAllJumps && data.Passages == nil {
+			program = mpeg.WatchJumps(program, data.Description)
+		}
 	}
 	return &titleReader{
-		data: data, outliers: outliers, hold: hold, source: hold.watchKeyframes(mpeg.ApplySpans(program, data.Spans), data.Description),
+		data: data, outliers: outliers, hold: hold, source: hold.watchKeyframes(program, data.Description),
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		logger:     logger.With("title", job.Title.ID, "track", job.Track),

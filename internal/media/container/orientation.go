@@ -51,7 +51,7 @@ func (f PacketFormat) listUnits(packet []byte) iter.Seq[[]byte] {
 }
 
 // findOrientation returns the orientation that the last display orientation message in packet states.
-func (f PacketFormat) findOrientation(packet []byte) (orientation media.Orientation, isFound bool) {
+func (f PacketFormat) findOrientation(packet []byte) (orientation media.Orientation, isPersistent, isFound bool) {
 	for unit := range f.listUnits(packet) {
 		var payload []byte
 		if f.Codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SEI {
@@ -65,16 +65,23 @@ func (f PacketFormat) findOrientation(packet []byte) (orientation media.Orientat
 		messages, _ := sei.ExtractSEIData(bytes.NewReader(h264.TrimPadding(payload))) // A damaged message has no effect.
 		for _, message := range messages {
 			if message.Type() == orientationType {
-				orientation, isFound = parseOrientation(message.Payload()), true
+				orientation, isPersistent, isFound = parseOrientation(message.Payload()), f.isPersistent(message.Payload()), true
 			}
 		}
 	}
-	return orientation, isFound
+	return orientation, isPersistent, isFound
+}
+
+// isPersistent reports whether the display orientation message with payload applies to the rest of its sequence.
+func (f PacketFormat) isPersistent(payload []byte) bool {
+	// The bit after the rotation is the persistence flag of HEVC, or a repetition period of 0 in H.264.
+	const cancelMask, persistenceMask = 0x80, 0x10
+	return len(payload) < 3 || payload[0]&cancelMask != 0 || (payload[2]&persistenceMask != 0) == (f.Codec == "hevc")
 }
 
 // HasOrientationMessage reports whether packet has a display orientation message.
 func (f PacketFormat) HasOrientationMessage(packet []byte) bool {
-	_, isFound := f.findOrientation(packet)
+	_, _, isFound := f.findOrientation(packet)
 	return isFound
 }
 
@@ -101,42 +108,58 @@ func (f PacketFormat) startsSequence(packet []byte) bool {
 	return false
 }
 
-// OrientationChange sets the orientation of the frames from Time on.
-type OrientationChange struct {
-	Time        time.Duration
-	Orientation media.Orientation
-}
-
 // OrientationTracker follows the display orientation messages of packets. Each keyframe sets the orientation,
 // so that the result does not depend on the keyframe at which the packets start.
 type OrientationTracker struct {
 	Format PacketFormat
-	// Default applies to an open GOP whose keyframe has no message.
-	Default media.Orientation
+	// Default and Inherited are media.Video.Orientation and media.Video.InheritedOrientations.
+	Default   media.Orientation
+	Inherited media.OrientationTable
 
-	changes []OrientationChange
+	changes []media.OrientationChange
 	// awaitsMessage means that the last packet was a keyframe without a message.
 	awaitsMessage bool
+	// persistent is the orientation that the next open GOP inherits, or nil if the packets do not show it.
+	persistent *media.Orientation
+	// openGOPs holds persistent for each keyframe that has inherited it.
+	openGOPs media.OrientationTable
 }
 
 // AddPacket takes the next packet in decoding order, which is presented at instant.
 func (t *OrientationTracker) AddPacket(packet []byte, instant time.Duration, isKeyframe bool) {
-	orientation, isFound := t.Format.findOrientation(packet)
+	orientation, isPersistent, isFound := t.Format.findOrientation(packet)
+	inherits := isKeyframe && !isFound && !t.Format.startsSequence(packet)
 	switch {
-	case isKeyframe && !isFound && !t.Format.startsSequence(packet):
-		t.changes = append(t.changes, OrientationChange{instant, t.Default})
+	case inherits:
+		if t.persistent != nil {
+			t.openGOPs = append(t.openGOPs, media.OrientationChange{Time: instant, Orientation: *t.persistent})
+		}
+		orientation = t.Inherited.FindOrientation(instant, t.Default)
+		t.changes = append(t.changes, media.OrientationChange{Time: instant, Orientation: orientation})
 	case !isKeyframe && isFound && t.awaitsMessage:
 		// The h264_metadata filter of ffmpeg appends its message to a keyframe, and a parser moves it to the next packet.
-		t.changes[len(t.changes)-1].Orientation = orientation
+		keyframe := &t.changes[len(t.changes)-1]
+		if keyframe.Orientation = orientation; len(t.openGOPs) > 0 && t.openGOPs[len(t.openGOPs)-1].Time == keyframe.Time {
+			t.openGOPs = t.openGOPs[:len(t.openGOPs)-1]
+		}
 	case isKeyframe || isFound:
-		t.changes = append(t.changes, OrientationChange{instant, orientation})
+		t.changes = append(t.changes, media.OrientationChange{Time: instant, Orientation: orientation})
+	}
+	if isFound && !isPersistent {
+		t.persistent = &t.Default
+	} else if isFound || isKeyframe && !inherits {
+		t.persistent = new(orientation)
 	}
 	t.awaitsMessage = isKeyframe && !isFound
 }
 
+// ListOpenGOPs returns the orientation that each keyframe without a message inherits from the packets before it.
+func (t *OrientationTracker) ListOpenGOPs() media.OrientationTable { return t.openGOPs }
+
 // ListChanges returns the changes in presentation order. Consecutive ones can have the same orientation.
-func (t *OrientationTracker) ListChanges() []OrientationChange {
-	return slices.SortedStableFunc(slices.Values(t.changes), func(a, b OrientationChange) int { return cmp.Compare(a.Time, b.Time) })
+func (t *OrientationTracker) ListChanges() []media.OrientationChange {
+	return slices.SortedStableFunc(slices.Values(t.changes),
+		func(a, b media.OrientationChange) int { return cmp.Compare(a.Time, b.Time) })
 }
 
 // FindDeviation returns the time of the first change to another orientation than Default.

@@ -62,7 +62,7 @@ func (r *packetReport) decodeHexDump() (data []byte) {
 func TrackOrientation(
 	ctx context.Context, runner *process.Runner, command process.Command, video *media.Video, format container.PacketFormat,
 ) (*container.OrientationTracker, error) {
-	tracker := &container.OrientationTracker{Format: format, Default: video.Orientation}
+	tracker := &container.OrientationTracker{Format: format, Default: video.Orientation, Inherited: video.InheritedOrientations}
 	command.Arguments = slices.Concat(
 		[]string{"-of", "json", "-show_data", "-show_entries", "packet=pts_time,dts_time,flags,data"}, command.Arguments)
 	err := runner.Run(ctx, command, func(output io.Reader) error {

@@ -93,7 +93,7 @@ func describeHead(
 		case stream.Type == "video":
 			description.Video = describeVideo(&stream, description.Format, description.DeclaredDuration)
 			head.markLateStream(&description.Video.Stream)
-			if err := (Scanner{runner, source, description}).examineBitstream(ctx, &stream); err != nil {
+			if err := (Scanner{Runner: runner, Source: source, Description: description}).examineBitstream(ctx, &stream); err != nil {
 				return nil, err
 			}
 		case len(stream.frames) > 0:
@@ -114,7 +114,7 @@ func describeHead(
 	assignChannels(description)
 	description.Warnings = listIgnoredStreams(description)
 	description.SetOrigin()
-	return description, Scanner{runner, source, description}.markUnreliableSeeks(ctx)
+	return description, Scanner{Runner: runner, Source: source, Description: description}.markUnreliableSeeks(ctx)
 }
 
 // needsMorePackets reports whether the first packets of the source hold too few of stream.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -44,9 +45,21 @@ func (j *Job) followOrientation(ctx context.Context, video *media.Video, in inpu
 	firstFrame, endFrame := j.computeJobFrames()
 	origin := j.Origin - in.TimestampOffset
 	command := in.BuildProbeCommand(origin + computeSamplingTime(video, endFrame) + reorderMargin)
-	tracker, err := probe.TrackOrientation(ctx, j.Runner, command, video, in.PacketFormat)
+	shifted := *video
+	shifted.InheritedOrientations = slices.Clone(video.InheritedOrientations)
+	for index := range shifted.InheritedOrientations {
+		shifted.InheritedOrientations[index].Time -= in.TimestampOffset
+	}
+	tracker, err := probe.TrackOrientation(ctx, j.Runner, command, &shifted, in.PacketFormat)
 	if err != nil {
 		return err
+	}
+	// Only an indexed input has HasFedOrientation, and a job of a full probe has no LadderVideo.
+	for _, gop := range tracker.ListOpenGOPs() {
+		isKnown := gop.Orientation == tracker.Inherited.FindOrientation(gop.Time, video.Orientation)
+		if !isKnown && in.HasFedOrientation != nil && j.LadderVideo != nil {
+			return fmt.Errorf("%w: an open GOP inherits the orientation of an earlier message", encoder.ErrNeedsFullProbe)
+		}
 	}
 	changes := tracker.ListChanges()
 	for number := firstFrame; number < endFrame && len(changes) > 0; number++ {

@@ -31,7 +31,7 @@ func EncodeVideoUntil(ctx context.Context, job *Job, video *media.Video, endFram
 	job.isEncoderBound = job.checkEncoderBound(video)
 	job.hasInBandHeaders = job.Track.IsCopied() || job.Headers.isForeign(job.getTrackInfo().InitSegment)
 	run := &videoRun{Job: job, video: video, format: frameFormat{conversion: InferConversion(video), orientation: video.Orientation}}
-	run.followsOrientation = video.OrientationSource == media.OrientationFromMessage
+	run.followsOrientation = video.OrientationSource == media.OrientationFromMessage || len(video.InheritedOrientations) > 0
 	for limit, retriedFrame := endFrame, int64(-1); ; {
 		if err := job.emitEmptyParts(); err != nil || job.Segments.IsEmpty() || job.findNextFrame() >= endFrame {
 			return err

@@ -21,14 +21,23 @@ type LateStream struct {
 	ID, StartOffset int64
 }
 
-// ScanLayout returns the layout of source, and the streams that description lacks.
-func ScanLayout(source *io.SectionReader, description *media.Description) (layout Layout, lateStreams []LateStream, err error) {
+func newLayoutSearch(source *io.SectionReader, description *media.Description) *search {
 	s := &search{source: source, isTransport: description.Format == media.FormatMPEGTS, firstOffsets: map[int64]int64{}}
 	for _, stream := range description.Listed {
 		if stream.Codec != "" && stream.Type != "video" && stream.Type != "audio" {
 			s.ignoredIDs = append(s.ignoredIDs, stream.ID)
 		}
 	}
+	return s
+}
+
+// ScanLayout returns the layout of source, and the streams that description lacks.
+// It samples a source over maxFullScanBytes unless readsAll is set: see WatchJumps.
+func ScanLayout(
+	source *io.SectionReader, description *media.Description, readsAll bool,
+) (layout Layout, lateStreams []LateStream, err error) {
+	s := newLayoutSearch(source, description)
+	s.readsAll = readsAll
 	bounds, err := s.findSpans(description.Audio)
 	if len(bounds) == 0 || err != nil {
 		return layout, nil, err
@@ -71,7 +80,7 @@ func ListLayoutWarnings(source *io.SectionReader) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("an MPEG stream over %d MiB is only sampled, so a short stream can lack a track, "+
-		"and a forward jump of the timestamps can play as a gap: remux the source to avoid both", maxFullScanBytes>>20)}
+		"and a jump of the timestamps can start a new version: remux the source to avoid both", maxFullScanBytes>>20)}
 }
 
 // Simplify returns the part of the layout that a source without a late stream needs.

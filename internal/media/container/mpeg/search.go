@@ -42,6 +42,8 @@ type search struct {
 	source      *io.SectionReader
 	isTransport bool
 	referenceID int64
+	// readsAll makes findSpans scan a source of any size.
+	readsAll bool
 	// findsOnlyRestarts means that the reference is audio beside sparse video, so a forward jump can be a gap.
 	findsOnlyRestarts bool
 	ticksPerByte      float64
@@ -170,16 +172,19 @@ func (s *search) isOtherStream(h header) bool { return h.id != s.referenceID }
 // bisectRange searches both halves of a range whose duration is implausible, and the less plausible half of an outlier.
 func (s *search) bisectRange(low, high header, isOutlier bool) error {
 	size := high.offset - low.offset
-	if size <= scanBytes || s.source.Size() <= maxFullScanBytes {
+	if size <= scanBytes || s.source.Size() <= maxFullScanBytes || s.readsAll && size <= maxInterleaveBytes {
 		return s.scanRange(low, high)
 	}
 	actual, expected := measureDistance(low, high), s.estimateDistance(low, high)
-	if !isOutlier && actual > expected/4 && actual < expected*3/2+maxForwardJump || s.bisectionCount >= maxBisectionCount {
+	isPlausible := !isOutlier && actual > expected/4 && actual < expected*3/2+maxForwardJump
+	if !s.readsAll && (isPlausible || s.bisectionCount >= maxBisectionCount) {
 		return nil
 	}
 	s.bisectionCount++
 	headers, err := s.searchHeaders(low.offset+size/2, searchBytes)
 	switch {
+	case len(headers) == 0 && err == nil && s.readsAll && size <= maxFullScanBytes:
+		return s.scanRange(low, high)
 	case len(headers) == 0:
 		return err
 	case headers[0].offset >= high.offset:

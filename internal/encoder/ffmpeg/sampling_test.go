@@ -1,0 +1,74 @@
+package ffmpeg
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// requireFullProbe requires that the job of the video segment at index asks for a full probe, and succeeds with that.
+func (title *testTitle) requireFullProbe(t *testing.T, index uint32) {
+	t.Helper()
+	_, err := title.encodeRun(t, segment.Track360p, index, index+1)
+	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
+	require.NoError(t, err)
+	title.encodeWithInit(t, segment.Track360p, index)
+}
+
+func TestForwardJumpsBetweenTheSamplesAreRemoved(t *testing.T) {
+	t.Parallel()
+	const partCount, partSeconds = 7, 90
+	var data []byte
+	for index := range partCount {
+		data = append(data, generateFile(t, "ts", "-f lavfi -i color=s=64x48:r=5:d=%d -g 1 -output_ts_offset %d",
+			partSeconds, (partSeconds+10)*index+index*(index+1)/2)...)
+	}
+	title := probeTitle(t, padTransportStream(data, 0x100, 280<<20))
+	require.Greater(t, title.Manifest.Duration.Seconds(), partCount*partSeconds+1.0)
+	title.encodeWithInit(t, segment.Track360p, 2)
+	title.requireFullProbe(t, partSeconds/2+2)
+	require.InDelta(t, partCount*partSeconds, title.Manifest.Duration.Seconds(), 1)
+	require.Empty(t, title.Manifest.Warnings)
+}
+
+func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
+	t.Parallel()
+	for extension, codec := range map[string]string{"mkv": "rawvideo", "ts": "libx264 -preset ultrafast -g 30 -muxrate 1M"} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateFile(t, extension, "-f lavfi -i color=s=96x64:r=30:d=320 "+
+				"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v %s", codec))
+			require.Equal(t, segment.FrameRate{Frames: 15, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
+			title.encodeWithInit(t, segment.Track360p, 40)
+			title.requireFullProbe(t, 81)
+			require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
+		})
+	}
+}
+
+func TestFasterPassageOfUnindexedVideoAtAUsualRateKeepsItsFrames(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "ts", "-f lavfi -i color=s=96x64:r=150:d=160 "+
+		"-vf select='not(mod(n,6-between(t,80,83)))' -fps_mode vfr -enc_time_base 1:150 -r 25 "+
+		"-c:v libx264 -x264-params fps=25:force-cfr=1 -preset ultrafast -g 30 -muxrate 2M"))
+	require.Equal(t, segment.FrameRate{Frames: 25, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
+	_, err := title.encodeRun(t, segment.Track360p, 40, 41)
+	expectSymptom(t, err == nil, "segment 40 has 25 of 30 frames a second")
+}
+
+func TestShortStreamBetweenTheSamplesIsPlayed(t *testing.T) {
+	t.Parallel()
+	const options = "-f lavfi -i testsrc2=s=64x48:r=5:d=%d %s -g 1 -output_ts_offset %d"
+	data := slices.Concat(generateFile(t, "ts", options, 127, "", 0),
+		generateFile(t, "ts", options, 1, "-f lavfi -i sine=d=1 -b:a 32k", 127), generateFile(t, "ts", options, 512, "", 128))
+	require.NotNil(t, probeTitle(t, data).Manifest.FindTrack(firstAudioTrack))
+	title := probeTitle(t, padTransportStream(data, 0x100, 280<<20))
+	require.Nil(t, title.Manifest.FindTrack(firstAudioTrack))
+	_, err := title.encodeRun(t, segment.Track360p, 63, 64)
+	expectSymptom(t, err == nil, "segment 63 plays without its audio")
+}

@@ -1,0 +1,74 @@
+package mpeg
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// ErrMissedJump means that the timestamps jump at an offset that the probe has not read.
+var ErrMissedJump = fmt.Errorf("%w: the timestamps jump between the samples of the probe", segment.ErrSuperseded)
+
+// WatchJumps returns a view of source whose consecutive reads fail with ErrMissedJump at a jump that a
+// full scan would remove. source must have the spans of a sampled layout applied.
+func WatchJumps(source *io.SectionReader, description *media.Description) *io.SectionReader {
+	if source.Size() <= maxFullScanBytes {
+		return source
+	}
+	watcher := &jumpWatcher{source: source, description: description, referenceID: description.ListMediaStreams()[0].ID}
+	return io.NewSectionReader(watcher, 0, source.Size())
+}
+
+type jumpWatcher struct {
+	source      *io.SectionReader
+	description *media.Description
+	referenceID int64
+	// readEnds maps the end offset of each read that no other has continued to its readEnd.
+	readEnds sync.Map
+}
+
+// readEnd holds the last header of the reference stream so far, and the last bytes, in which another can start.
+type readEnd struct {
+	previous header
+	tail     []byte
+}
+
+func (w *jumpWatcher) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := w.source.ReadAt(buffer, offset)
+	stored, _ := w.readEnds.LoadAndDelete(offset)
+	end, _ := stored.(readEnd)
+	start := offset - int64(len(end.tail))
+	end.tail = append(end.tail, buffer[:count]...)
+	for _, current := range identifyHeaders(end.tail, start, w.description.Format == media.FormatMPEGTS) {
+		if current.id != w.referenceID || current.offset <= end.previous.offset {
+			continue
+		} else if end.previous.fields != nil {
+			if err := w.checkJump(end.previous, current); err != nil {
+				return 0, err
+			}
+		}
+		end.previous = current
+	}
+	end.previous.fields = bytes.Clone(end.previous.fields)
+	end.tail = bytes.Clone(end.tail[max(len(end.tail)-2*transportPacketBytes, 0):])
+	w.readEnds.Store(offset+int64(count), end)
+	return count, err
+}
+
+// checkJump applies the criteria of the probe to two consecutive headers of the reference stream.
+func (w *jumpWatcher) checkJump(before, after header) error {
+	distance := measureDistance(before, after)
+	if distance >= -maxBackwardJump && distance <= maxForwardJump || after.offset-before.offset > maxInterleaveBytes {
+		return nil
+	}
+	s := newLayoutSearch(w.source, w.description)
+	s.referenceID, s.spans = w.referenceID, []Span{{}}
+	if err := s.scanRange(before, after); err != nil || len(s.spans) == 1 {
+		return err
+	}
+	return ErrMissedJump
+}
