@@ -72,6 +72,8 @@ type Stream struct {
 	Index int
 	ID    int64
 	Codec string
+	// ProgramID is set for TrueHD in MPEG-TS. ffmpeg gives its AC-3 substream the same ID, but no program.
+	ProgramID int `json:",omitempty"`
 	// Start is the timestamp of the first decodable frame. No frame lies after End.
 	Start, End time.Duration
 	// IsCut means that the container has packets before Start or after End, within the time of the title, that it does not present.
@@ -130,7 +132,9 @@ func (d *Description) IsMPEG() bool { return d.Format == FormatMPEGTS || d.Forma
 
 // FormatSelector returns ffmpeg's specifier of stream. MPEG streams are numbered in the order of discovery, which varies.
 func (d *Description) FormatSelector(stream *Stream) string {
-	if d.IsMPEG() {
+	if stream.ProgramID != 0 {
+		return fmt.Sprintf("p:%d:i:%d", stream.ProgramID, stream.ID)
+	} else if d.IsMPEG() {
 		return fmt.Sprint("i:", stream.ID)
 	}
 	return fmt.Sprint(stream.Index)

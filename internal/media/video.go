@@ -147,6 +147,9 @@ func (v *Video) CanChangeSize() bool { return slices.Contains(resizableCodecs, v
 // HasFrameColors reports whether the colour properties of a decoded frame take precedence over those of the stream.
 func (v *Video) HasFrameColors() bool { return slices.Contains(colorDescribingCodecs, v.Codec) }
 
+// HasUnlabelledFullRange reports whether the decoder labels frames as limited range, although the container states full range.
+func (v *Video) HasUnlabelledFullRange() bool { return v.IsFullRange && v.Codec == "vp8" }
+
 // AdoptFormat describes the video by a frame that is larger than its first ones.
 func (v *Video) AdoptFormat(frame FrameFormat) {
 	if v.FollowsAspectChanges {

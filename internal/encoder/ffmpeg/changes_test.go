@@ -180,6 +180,22 @@ func TestUntaggedVP8AndTheoraAreBT601(t *testing.T) {
 	}
 }
 
+// The decoder of VP8 labels every frame as limited range.
+func TestVP8TakesItsRangeFromTheContainer(t *testing.T) {
+	t.Parallel()
+	options := "-vf scale=in_range=tv:out_range=pc:in_color_matrix=bt709:out_color_matrix=bt709 -color_range pc -c:v libvpx -b:v 1M"
+	limited := writeTemporaryFile(t, "limited.mkv", generateColorPart(t, "mkv", "BT.709", 5, "-c:v ffv1"))
+	title := probeTitle(t, generateFile(t, "webm", "-i %s %s", limited, options))
+	requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
+	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "full range")
+}
+
+func TestVP9WithoutAMatrixTakesThatOfTheContainer(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateColorPart(t, "webm", "BT.709", 5, "-c:v libvpx-vp9 -b:v 1M -bsf:v vp9_metadata=color_space=unknown"))
+	requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
+}
+
 func generateTaggedProRes(t *testing.T) []byte {
 	return generateColorPart(t, "mov", "BT.709", 5, "-c:v prores_ks -movflags write_colr "+
 		"-bsf:v prores_metadata=colorspace=unknown:color_primaries=unknown:color_trc=unknown")

@@ -143,7 +143,7 @@ func (r *review) keepEncodedAudio() {
 
 func (r *review) compareStreams(context.Context) error {
 	stored, current := r.stored.data.Description, r.current.data.Description
-	isSameStream := func(a, b *media.Stream) bool { return a.Index == b.Index }
+	isSameStream := func(a, b *media.Stream) bool { return a.Index == b.Index && a.ProgramID == b.ProgramID }
 	if !slices.EqualFunc(stored.ListMediaStreams(), current.ListMediaStreams(), isSameStream) ||
 		!slices.EqualFunc(stored.Subtitles, current.Subtitles, isSameStream) || (stored.Video == nil) != (current.Video == nil) {
 		return newDefect("other streams of the source are played now")

@@ -73,6 +73,8 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 		return newDefect("the container's crop was ignored")
 	case transcode.InferConversion(current) != transcode.InferConversion(stored):
 		return newDefect("the colours of the first frames were converted wrongly")
+	case current.HasUnlabelledFullRange():
+		return newDefect("the full range that the container states was ignored")
 	case !current.CanChangeSize():
 		return nil
 	}

@@ -137,6 +137,15 @@ func TestRawAC3At44100HzDoesNotDrift(t *testing.T) {
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 149))[:4096]), float32(0.05))
 }
 
+// ffmpeg gives the PID of TrueHD a second stream, for the AC-3 substream of a Blu-ray disc.
+func TestTrueHDInATransportStreamPlays(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "m2ts",
+		"-f lavfi -i testsrc2=s=64x48:d=10 -f lavfi -i sine=d=2:r=48000,adelay=8s -ac 2 -c:a truehd -strict -2"))
+	require.Less(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 2))), float32(0.01))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))[:4096]), float32(0.05))
+}
+
 func TestOggThatWasCutWithinAGOPPlaysItsAudio(t *testing.T) {
 	t.Parallel()
 	whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=16 -f lavfi -i sine=d=16 -g 64")

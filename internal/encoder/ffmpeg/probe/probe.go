@@ -99,7 +99,7 @@ func describeHead(
 		case len(stream.frames) > 0:
 			audio := describeAudio(&stream)
 			head.markLateStream(&audio.Stream)
-			description.Audio = append(description.Audio, audio)
+			head.addAudio(description, audio)
 		}
 	}
 	if len(description.ListMediaStreams()) == 0 {

@@ -17,6 +17,7 @@ type report struct {
 		Duration  seconds `json:"duration"`
 	} `json:"format"`
 	Programs []struct {
+		ID      int            `json:"program_id"`
 		Streams []streamReport `json:"streams"`
 	} `json:"programs"`
 	Streams []streamReport `json:"streams"`

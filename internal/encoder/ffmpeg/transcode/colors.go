@@ -33,6 +33,8 @@ const toneCurve = "pow(if(lt(ld(1),0.5),ld(1),1-0.25/ld(1)),1/2.4)"
 type ColorConversion struct {
 	// matrix is a value of scalerMatrices. primaries and transfer are empty unless they are converted.
 	matrix, primaries, transfer string
+	// isFullRange overrides the range of the frames.
+	isFullRange bool
 }
 
 // InferConversion returns the conversion for frames that have the size and the colour description of video.
@@ -46,6 +48,7 @@ func InferConversion(video *media.Video) (conversion ColorConversion) {
 	if conversion.matrix = cmp.Or(scalerMatrices[video.ColorSpace], defaultMatrix); slices.Contains(wideGamutPrimaries, primaries) {
 		conversion.primaries = primaries
 	}
+	conversion.isFullRange = video.HasUnlabelledFullRange()
 	return conversion
 }
 
@@ -64,6 +67,9 @@ func buildScaleFilter(video *media.Video, conversion ColorConversion, width, hei
 	}
 	const toBT709 = "out_color_matrix=bt709:out_range=tv"
 	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, conversion.matrix)
+	if conversion.isFullRange {
+		filter += ":in_range=pc"
+	}
 	if luminance, isHDR := hdrLuminance[conversion.transfer]; isHDR {
 		curve := fmt.Sprintf("'st(0,min(val/1023,1));st(1,%s);1023*%s+0.5'", luminance, toneCurve)
 		filter += fmt.Sprintf(",format=gbrp10le,lutrgb=r=%[1]s:g=%[1]s:b=%[1]s,scale=%s", curve, toBT709)

@@ -1,0 +1,20 @@
+package probe
+
+import (
+	"slices"
+
+	"github.com/dimora/playhead/internal/media"
+)
+
+// addAudio appends audio to description, unless it is the AC-3 substream of TrueHD, which no stream specifier selects alone.
+func (r *report) addAudio(description *media.Description, audio *media.Audio) {
+	if slices.ContainsFunc(description.Audio, func(other *media.Audio) bool { return other.ProgramID != 0 && other.ID == audio.ID }) {
+		return
+	}
+	for _, program := range r.Programs {
+		if audio.Codec == "truehd" && slices.ContainsFunc(program.Streams, func(member streamReport) bool { return member.Index == audio.Index }) {
+			audio.ProgramID = program.ID
+		}
+	}
+	description.Audio = append(description.Audio, audio)
+}
