@@ -192,7 +192,8 @@ func TestVP8TakesItsRangeFromTheContainer(t *testing.T) {
 
 func TestVP9WithoutAMatrixTakesThatOfTheContainer(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, generateColorPart(t, "webm", "BT.709", 5, "-c:v libvpx-vp9 -b:v 1M -bsf:v vp9_metadata=color_space=unknown"))
+	const options = "-c:v libvpx-vp9 -b:v 1M -bsf:v vp9_metadata=color_space=unknown"
+	title := probeTitle(t, generateColorPart(t, "webm", "BT.709", 5, options))
 	requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
 }
 

@@ -82,7 +82,8 @@ func (s Scanner) mayHideContainerColors() bool {
 	if video.Codec == "prores" {
 		return video.ColorSpace == "" || video.ColorSpace == "gbr"
 	}
-	return slices.Contains([]string{"hevc", "vp9", "av1"}, video.Codec) && (format == media.FormatMP4 || format == media.FormatMatroska) &&
+	return slices.Contains([]string{"hevc", "vp9", "av1"}, video.Codec) &&
+		(format == media.FormatMP4 || format == media.FormatMatroska) &&
 		slices.Contains([]string{video.ColorSpace, video.ColorPrimaries, video.ColorTransfer}, "")
 }
 

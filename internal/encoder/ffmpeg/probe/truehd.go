@@ -8,11 +8,13 @@ import (
 
 // addAudio appends audio to description, unless it is the AC-3 substream of TrueHD, which no stream specifier selects alone.
 func (r *report) addAudio(description *media.Description, audio *media.Audio) {
-	if slices.ContainsFunc(description.Audio, func(other *media.Audio) bool { return other.ProgramID != 0 && other.ID == audio.ID }) {
+	isParent := func(other *media.Audio) bool { return other.ProgramID != 0 && other.ID == audio.ID }
+	if slices.ContainsFunc(description.Audio, isParent) {
 		return
 	}
+	hasIndex := func(member streamReport) bool { return member.Index == audio.Index }
 	for _, program := range r.Programs {
-		if audio.Codec == "truehd" && slices.ContainsFunc(program.Streams, func(member streamReport) bool { return member.Index == audio.Index }) {
+		if audio.Codec == "truehd" && slices.ContainsFunc(program.Streams, hasIndex) {
 			audio.ProgramID = program.ID
 		}
 	}
