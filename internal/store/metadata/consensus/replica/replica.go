@@ -111,6 +111,7 @@ type Replica struct {
 	applier     applier
 	checkpoint  checkpoint
 	proposals   proposalQueue
+	copies      copyState
 }
 
 // New returns a recovering replica.
