@@ -465,9 +465,11 @@ type Poll struct {
 	// know them all, and must still accept a declaration that one is lost.
 	PolledNodes uint32 `protobuf:"varint,6,opt,name=polled_nodes,json=polledNodes,proto3" json:"polled_nodes,omitempty"`
 	// The sender has completed no recovery since its log was created, as on a replacement disk.
-	IsBlank       bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBlank bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
+	// The sender knows Refusal.DUPLICATE. Formats before 7 take it for DIVERGED_HISTORY, and exit.
+	AcceptsDuplicateRefusal bool `protobuf:"varint,8,opt,name=accepts_duplicate_refusal,json=acceptsDuplicateRefusal,proto3" json:"accepts_duplicate_refusal,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Poll) Reset() {
@@ -545,6 +547,13 @@ func (x *Poll) GetPolledNodes() uint32 {
 func (x *Poll) GetIsBlank() bool {
 	if x != nil {
 		return x.IsBlank
+	}
+	return false
+}
+
+func (x *Poll) GetAcceptsDuplicateRefusal() bool {
+	if x != nil {
+		return x.AcceptsDuplicateRefusal
 	}
 	return false
 }
@@ -1053,7 +1062,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04body\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x95\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd1\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12!\n" +
@@ -1062,7 +1071,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
 	"fetchAfter\x12!\n" +
 	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
-	"\bis_blank\x18\a \x01(\bR\aisBlank\"\xec\x04\n" +
+	"\bis_blank\x18\a \x01(\bR\aisBlank\x12:\n" +
+	"\x19accepts_duplicate_refusal\x18\b \x01(\bR\x17acceptsDuplicateRefusal\"\xec\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +

@@ -33,6 +33,8 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 	if cause := r.findRefusalCause(message); cause != consensuspb.Refusal_NONE {
 		if cause == consensuspb.Refusal_DIVERGED_HISTORY {
 			r.recordForeignNode(message)
+		} else if cause == consensuspb.Refusal_DUPLICATE && !message.GetPoll().GetAcceptsDuplicateRefusal() {
+			return false
 		}
 		refusal := &consensuspb.Refusal{RefusedNonce: message.GetNonce(), Cause: cause}
 		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
