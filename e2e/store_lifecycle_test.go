@@ -31,6 +31,15 @@ func replaceStoreDirectories(t *testing.T, destination, source string) {
 	}
 }
 
+// moveStoreDirectories is replaceStoreDirectories, but keeps the identity of the files, as a mount does.
+func moveStoreDirectories(t *testing.T, destination, source string) {
+	t.Helper()
+	for _, name := range storeNames {
+		require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
+		require.NoError(t, os.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
+	}
+}
+
 // restartStore calls whileStopped while no store node runs.
 func restartStore(t *testing.T, cluster *localcluster.Cluster, whileStopped func()) {
 	t.Helper()
@@ -76,7 +85,7 @@ func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 	_, expected := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
 	require.Contains(t, runFailingProgram(t, "store", "init", "--data-dir", directory), "already hold a store")
 	restartStore(t, cluster, func() {
-		replaceStoreDirectories(t, backup, directory)
+		moveStoreDirectories(t, backup, directory)
 		replaceStoreDirectories(t, directory, t.TempDir())
 	})
 	waitForStatusText(t, cluster, "mount their disks")
@@ -85,7 +94,7 @@ func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 	replaceStoreDirectories(t, directory, t.TempDir())
 	requireStartFailure(t, "mount their disks", directory, arguments...)
 
-	replaceStoreDirectories(t, directory, backup)
+	moveStoreDirectories(t, directory, backup)
 	_, actual := fetchCurrentSegment(t, startClusterIn(t, directory, arguments...), "synthetic-1", 3)
 	require.Equal(t, expected, actual)
 }

@@ -24,3 +24,4 @@ outside the snapshots, or an encoder whose output never varies. Backups of 97a68
 
 **Tests.** `TestRestoreGivesNoURLASecondVersion` in e2e. `restore_gives_second_version` in e2e/knownbugs shows the open case.
 `TestRunningGatewayServesARestoredStore` now deletes the records, so that its unchanged assertions cover an undetected restore.
+`TestUnmountedDisksCreateNoSecondStore` now renames its directories, because a copy is no longer the same as a remounted disk.
