@@ -1,11 +1,15 @@
-# Open: a store node with flipped bits in its Raft log was reported healthy
+# A store node with flipped bits in its Raft log was reported healthy
 
 **Found by** `soak` seed 7300001 on [overloaded cores](bug-soak-reports-gateway-leak.md), once.
 
 **Symptom.** At 688 s, store node 4 of nine got `flipped-bits`. It restarted, completed a scrub and reported itself healthy, so at 707 s the run emptied four other disks.
 Within a second, node 4 quarantined its Raft log as damaged. With five logs lost, the store stopped for the remaining 90 s, and advised `purge --unreadable`.
 
-**Probable cause,** from the logs only. Neither the start nor the scrub read the damaged part of the log, and the first read came when the empty nodes copied it.
-docs/guarantees.md counts flipped bits among the f faults until a read or a scrub has found them, but here a complete scrub had not.
+**Cause.** A start read only the entries that it replayed. The first read of the others came when the empty nodes copied them.
 
-**Attempts.** None yet, and there is no test.
+**Fix.** With three or more nodes, a start reads the whole log, so the node replaces a damaged one before it is healthy. The soak was not repeated.
+Bits that flip while a node runs are still found only by a read, a compaction or the next start, because a scrub does not read the log.
+
+**Cost.** Each start reads the log, which normally holds at most 128 MiB.
+
+**Test.** `TestStartFindsADamagedEntryThatItDoesNotReplay`.

@@ -62,6 +62,21 @@ func Open(config database.Config) (*Log, error) {
 	return &Log{config: config, db: db, metadata: metadata}, nil
 }
 
+// CheckTables reads all tables of the log. The error wraps database.ErrDamaged if one is corrupt.
+func (l *Log) CheckTables() error {
+	iterator, err := l.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; {
+		isValid = iterator.Next()
+	}
+	if err = iterator.Close(); pebble.IsCorruptionError(err) {
+		return l.config.DescribeDamage(err)
+	}
+	return err
+}
+
 // Close closes the log.
 func (l *Log) Close() error {
 	if l.endMarker != nil {

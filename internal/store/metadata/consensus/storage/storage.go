@@ -93,6 +93,8 @@ func (s *Storage) openIndex() (err error) {
 func (s *Storage) openLog() (err error) {
 	if s.Log, err = raftlog.Open(s.configureLog()); err == nil && s.config.IsOnlyNode {
 		err = s.Log.EnableEndMarker()
+	} else if err == nil && s.config.CanDiscardLog {
+		err = s.Log.CheckTables() // Otherwise the first read could be that of a peer which has lost its own log.
 	}
 	if errors.Is(err, database.ErrDamaged) {
 		return s.discardLog(err)

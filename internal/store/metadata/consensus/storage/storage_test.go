@@ -152,7 +152,12 @@ func TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries(t *testing.T) {
 	require.Greater(t, detectedCount, entryCount)
 }
 
-func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) {
+func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) { checkStartWithDamagedEntry(t, 3) }
+
+func TestStartFindsADamagedEntryThatItDoesNotReplay(t *testing.T) { checkStartWithDamagedEntry(t, 4) }
+
+// checkStartWithDamagedEntry flips a bit in entry 3, and requires that the start discards the log.
+func checkStartWithDamagedEntry(t *testing.T, appliedIndex uint64) {
 	disk := createDisk(t)
 	opened, err := openStorage(disk)
 	require.NoError(t, err)
@@ -161,7 +166,7 @@ func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: &logIndex, Data: bytes.Repeat([]byte{byte(logIndex)}, 16<<10)}
 		require.NoError(t, opened.Log.Save(raftlog.Update{Entries: []*raftpb.Entry{entry}}))
 	}
-	_, _, err = opened.Index.Apply([]index.LogEntry{{Term: 1, Index: 3}})
+	_, _, err = opened.Index.Apply([]index.LogEntry{{Term: 1, Index: appliedIndex}})
 	require.NoError(t, errors.Join(err, opened.Index.Flush(), opened.Close()))
 	opened, err = openStorage(disk) // Moves the write-ahead log into a table.
 	require.NoError(t, err)
@@ -179,6 +184,6 @@ func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, opened.CheckDamage())
 	require.True(t, opened.Log.GetMetadata().IsBlank)
-	require.EqualValues(t, 3, opened.Log.GetMetadata().Compacted.Index)
+	require.Equal(t, appliedIndex, opened.Log.GetMetadata().Compacted.Index)
 	require.NoError(t, opened.Close())
 }
