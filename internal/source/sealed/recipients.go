@@ -47,10 +47,27 @@ func newRecipientError(foreignCount int) error {
 // counts, so that another recipient can replace a lost key.
 func (w Writer) checkRecipients(head []byte, identities []Identity) error {
 	if _, foreignCount := countStanzas(head, identities); foreignCount > w.countForeignRecipients(identities) {
-		return fmt.Errorf("%w. A key that an earlier rekey added again counts twice, unless --identity has it too",
-			newRecipientError(foreignCount))
+		return newRecipientError(foreignCount)
 	}
 	return nil
+}
+
+// mayListAllRecipients reports whether w has each recipient with a fingerprint in head that
+// is not among identities, and the stanzas without a fingerprint could all repeat those.
+func (w Writer) mayListAllRecipients(head []byte, identities []Identity) bool {
+	var anonymousCount, listedCount int
+	for _, stanza := range listKeyStanzas(head, identities) {
+		switch {
+		case stanza.hasIdentity:
+		case stanza.recipientID == "":
+			anonymousCount++
+		case w.hasRecipientID(stanza.recipientID):
+			listedCount++
+		default:
+			return false
+		}
+	}
+	return anonymousCount <= listedCount
 }
 
 // listUnconfirmedRecipients returns the distinct recipients of w that neither a fingerprint in the age header
@@ -68,9 +85,9 @@ func (w Writer) listUnconfirmedRecipients(head []byte, identities []Identity) (r
 	return recipients
 }
 
-// addRecipients wraps the file key of file, which identity opens, for each of added. It keeps the payload
-// and the existing stanzas, so no recipient is dropped, even if its public key is unknown.
-func (w Writer) addRecipients(ctx context.Context, file ManifestFile, identity Identity, added []age.Recipient) error {
+// updateRecipients wraps the file key of file for each unconfirmed recipient, and removes the stanzas of those identities
+// that are no recipients. It keeps the payload and all other stanzas, even if their public keys are unknown.
+func (w Writer) updateRecipients(ctx context.Context, file ManifestFile, identities []Identity) error {
 	// age rejects a mix of post-quantum and classic recipients.
 	if _, _, err := w.encrypt(nil); err != nil {
 		return err
@@ -79,23 +96,32 @@ func (w Writer) addRecipients(ctx context.Context, file ManifestFile, identity I
 	if err != nil {
 		return err
 	}
-	fileKey, _, err := unwrapFileKey(file.Object.Name, header, []Identity{identity})
+	fileKey, _, err := unwrapFileKey(file.Object.Name, header, identities)
 	if err != nil {
 		return err
 	}
-	stanzas := slices.DeleteFunc(listStanzas(header), func(stanza *age.Stanza) bool { return stanza.Type == revisionStanzaType })
-	for _, recipient := range added {
+	stanzas := []*age.Stanza{file.newRevisionStanza()}
+	for _, stanza := range listKeyStanzas(header, identities) {
+		if !stanza.hasIdentity || w.hasRecipientID(stanza.recipientID) {
+			stanzas = append(stanzas, stanza.ageStanzas...)
+		}
+	}
+	for _, recipient := range w.listUnconfirmedRecipients(header, identities) {
 		keyStanzas, err := recipient.Wrap(fileKey)
 		if err != nil {
 			return err
 		}
 		stanzas = append(append(stanzas, newRecipientStanza(recipient)), keyStanzas...)
 	}
-	newHeader, err := marshalAgeHeader(slices.Insert(stanzas, 0, file.newRevisionStanza()), fileKey)
+	newHeader, err := marshalAgeHeader(stanzas, fileKey)
 	if err != nil {
 		return err
 	}
 	return w.replaceObject(ctx, file.StoredObject, bytes.NewReader(slices.Concat(newHeader, file.stored[len(header):])))
+}
+
+func (w Writer) hasRecipientID(id string) bool {
+	return slices.ContainsFunc(w.Recipients, func(recipient age.Recipient) bool { return computeRecipientID(recipient) == id })
 }
 
 func newRecipientStanza(recipient age.Recipient) *age.Stanza {
@@ -115,7 +141,7 @@ func (w Writer) countForeignRecipients(identities []Identity) int {
 }
 
 // countStanzas returns the number of stanzas with the file key that one of identities opens, and of the other
-// recipients. Each stanza without a fingerprint counts, although addRecipients may have repeated its recipient.
+// recipients. Each stanza without a fingerprint counts, although updateRecipients may have repeated its recipient.
 func countStanzas(head []byte, identities []Identity) (ownCount, foreignCount int) {
 	foreignIDs, anonymousCount := map[string]bool{}, 0
 	for _, stanza := range listKeyStanzas(head, identities) {
@@ -136,6 +162,8 @@ type keyStanza struct {
 	// recipientID is empty if the stanza has no fingerprint and no identity opens it.
 	recipientID string
 	hasIdentity bool
+	// ageStanzas holds the stanza, after that of its fingerprint.
+	ageStanzas []*age.Stanza
 }
 
 // listKeyStanzas returns the stanzas that hold the file key, or none if head does not start with an age header.
@@ -144,14 +172,15 @@ func listKeyStanzas(head []byte, identities []Identity) (keyStanzas []keyStanza)
 	for _, stanza := range listStanzas(head) {
 		switch {
 		case stanza.Type == recipientStanzaType:
-			next.recipientID = strings.Join(stanza.Args, " ")
+			next = keyStanza{recipientID: strings.Join(stanza.Args, " "), ageStanzas: []*age.Stanza{stanza}}
 		case stanza.Type != revisionStanzaType && !strings.HasSuffix(stanza.Type, "-grease"):
 			for _, identity := range identities {
 				if _, err := identity.secret.Unwrap([]*age.Stanza{stanza}); err == nil {
-					next = keyStanza{recipientID: identity.GetID(), hasIdentity: true}
+					next.recipientID, next.hasIdentity = identity.GetID(), true
 					break
 				}
 			}
+			next.ageStanzas = append(next.ageStanzas, stanza)
 			keyStanzas, next = append(keyStanzas, next), keyStanza{}
 		}
 	}

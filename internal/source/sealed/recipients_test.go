@@ -55,12 +55,18 @@ func TestRekeyKeepsTheRecipientsOfAManifestWithoutFingerprints(t *testing.T) {
 			}
 
 			rekeyer.Current, rekeyer.OtherIdentities, rekeyer.Recipients[0] = identities[3], identities[:1], recipients[3]
-			_, _, err = rekeyer.rekeyManifest(t.Context(), store, name)
-			require.ErrorContains(t, err, "2 keys that --identity lacks")
-			rekeyer.OtherIdentities = identities[:2]
-			_, isRewritten, err := rekeyer.rekeyManifest(t.Context(), store, name)
+			for _, expected := range []bool{true, false} {
+				_, isRewritten, err := rekeyer.rekeyManifest(t.Context(), store, name)
+				require.NoError(t, err)
+				require.Equal(t, expected, isRewritten)
+			}
+			file, err = ReadManifestFile(t.Context(), store, name)
 			require.NoError(t, err)
-			require.True(t, isRewritten)
+			require.Equal(t, original.Revision, file.Object.Revision)
+			for index, expected := range []bool{false, true, addedIndex == 2, true} {
+				_, _, err := file.decrypt(t.Context(), identities[index:index+1])
+				require.Equal(t, expected, err == nil, "identity %d", index)
+			}
 		}
 	}
 }

@@ -69,19 +69,19 @@ func (r Rekeyer) rekeyManifest(
 			return text, false, err
 		}
 		if identity.GetID() == r.Current.GetID() {
-			added := writer.listUnconfirmedRecipients(file.stored, identities)
-			if len(added) == 0 {
+			if len(writer.listUnconfirmedRecipients(file.stored, identities)) == 0 {
 				return text, false, nil
 			}
-			err = writer.addRecipients(ctx, file, identity, added)
+			err = writer.updateRecipients(ctx, file, identities)
 		} else {
 			if r.OnOtherIdentity != nil {
 				r.OnOtherIdentity()
 			}
-			if err := writer.checkRecipients(file.stored, identities); err != nil {
-				return text, false, err
+			if err = writer.checkRecipients(file.stored, identities); err == nil {
+				err = writer.writeManifestText(ctx, file.StoredObject, text, file.newRevisionStanza())
+			} else if writer.mayListAllRecipients(file.stored, identities) {
+				err = writer.updateRecipients(ctx, file, identities)
 			}
-			err = writer.writeManifestText(ctx, file.StoredObject, text, file.newRevisionStanza())
 		}
 		if !errors.Is(err, objectstore.ErrChanged) || attemptCount == maxRekeyAttempts {
 			return text, err == nil, err
