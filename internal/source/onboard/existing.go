@@ -63,24 +63,25 @@ func (c *Config) needsRepair(ctx context.Context, directory string, replaced obj
 	return false, err
 }
 
-// lacksListedChunks reports whether chunks are a proper subset of those in listing, and do not end with the remainder of a split.
+// lacksListedChunks reports whether chunks are a proper subset of those in listing, apart from files after a remainder.
 func lacksListedChunks(directory string, chunks []*sealed.Chunk, listing listing) bool {
 	hasOtherSize := func(chunk *sealed.Chunk) bool { return chunk.Size != chunks[0].Size }
-	if last := len(chunks) - 1; last > 1 && slices.IndexFunc(chunks, hasOtherSize) == last {
-		return false
-	}
+	endsWithRemainder := len(chunks) > 2 && slices.IndexFunc(chunks, hasOtherSize) == len(chunks)-1
 	isFromOtherWriter := func(chunk *sealed.Chunk) bool {
 		return sealed.IsWrittenChunk(chunk.Name) ||
 			listing.chunkByName[path.Base(chunk.Name)].Name != path.Join(path.Dir(directory), chunk.Name)
 	}
 	// A file whose name differs in more than its digits, such as a poster, is not a chunk of this title.
-	pattern, listedCount := digitRunPattern.ReplaceAllString(path.Base(chunks[0].Name), "0"), 0
+	firstName := path.Base(chunks[0].Name)
+	pattern, listedCount := digitRunPattern.ReplaceAllString(firstName, "0"), 0
+	hasEarlierChunk := false
 	for name := range listing.chunkByName {
 		if digitRunPattern.ReplaceAllString(name, "0") == pattern {
+			hasEarlierChunk = hasEarlierChunk || len(name) <= len(firstName) && name < firstName
 			listedCount++
 		}
 	}
-	return listedCount > len(chunks) && !slices.ContainsFunc(chunks, isFromOtherWriter)
+	return listedCount > len(chunks) && (hasEarlierChunk || !endsWithRemainder) && !slices.ContainsFunc(chunks, isFromOtherWriter)
 }
 
 // findOtherKey returns the first index at which GetKeys has another AES key than chunks, or -1.
