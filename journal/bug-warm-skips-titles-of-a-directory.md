@@ -8,11 +8,15 @@
   unreadable, or empty since an unmount that it saw. `warm` encodes the other titles, names those directories and exits 1. Files whose status
   cannot be read are listed, and fail their look-up.
 - **Cost:** each run reads every directory again, and retries the first unavailable one for a minute.
-- **Gap,** found by another tester (a model): a disk or `--manifests` that was unmounted before the gateway started passed. The listing now fails where
-  a title's look-up would: `TestCheckDirectoryFailsForABareMountPoint`. So `warm` also names a directory that has never held a file, as `onboard` does.
+- **Gap,** found by another tester (a model): a disk or `--manifests` that was unmounted before the gateway started passed. The listing now fails for
+  an empty source, and for chunks whose `--manifests` is empty: `TestCheckDirectoryFailsForABareMountPoint`.
   That fix recognized only the chunks of `seal`. Onboarded ones, such as `part-0.enc`, now count too, by their names.
 - **Test:** `TestUnreadableDirectoriesFailTheRunAfterTheOtherTitles` in internal/warm, `TestListingIDGivesAScanThatStartedLaterOrAnError` in
   internal/gateway/titleindex and `TestCheckDirectoryFailsOnlyWithoutPermission` in internal/source/objectstore.
 
 The first fix took an empty `--manifests` directory for an unmounted one, and encoded nothing. A missing directory is now judged by the nearest
 one that exists: `TestDirectoryThatAnEmptyLocationLacksIsReadable`.
+
+**Open.** A subdirectory whose disk was not mounted when the gateway started still passes, because it looks like any new directory. Failing every
+directory that has never held a file was tried and undone: a tester (a model) showed that one empty directory made `warm` retry for 60 s and exit with 1.
+`TestWarmListingFailsForADiskThatWasNeverMounted` is expected to fail.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
@@ -81,10 +80,10 @@ func (c *Catalog) CheckDirectory(ctx context.Context, directory string) error {
 	return c.checkBareMountPoint(ctx, directory)
 }
 
-// checkBareMountPoint fails if the look-up of a title would: of one in directory, or of the one whose chunks it holds.
+// checkBareMountPoint fails if the look-up of a title would: of one in the root, or of the one whose chunks directory holds.
 func (c *Catalog) checkBareMountPoint(ctx context.Context, directory string) error {
-	if c.sourceDirectory != nil && path.Base(directory) != "lost+found" {
-		if _, err := c.store.Stat(ctx, path.Join(directory, ".absent")); problem.GetCode(err) == problem.SourceUnavailable {
+	if c.sourceDirectory != nil && directory == "" {
+		if _, err := c.store.Stat(ctx, ".absent"); problem.GetCode(err) == problem.SourceUnavailable {
 			return err
 		}
 	}
