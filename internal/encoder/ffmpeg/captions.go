@@ -27,7 +27,10 @@ const (
 )
 
 // Commands of CEA-608 channel 1.
-const eraseDisplayedMemory, eraseNonDisplayedMemory, endOfCaption = 0x142C, 0x142E, 0x142F
+const (
+	rollUpTwoRows, rollUpFourRows, resumeDirectCaptioning, carriageReturn = 0x1425, 0x1427, 0x1429, 0x142D
+	eraseDisplayedMemory, eraseNonDisplayedMemory, endOfCaption           = 0x142C, 0x142E, 0x142F
+)
 
 // listCaptionPairs returns the byte pairs in the atoms of packet, without parity bits and padding.
 func listCaptionPairs(packet []byte) (pairs []uint16) {
@@ -52,10 +55,27 @@ func isCaptionContextComplete(pairs []uint16, direction int) bool {
 	pairs = slices.Compact(slices.Clone(pairs)) // Commands are usually sent twice.
 	index := slices.Index(pairs, endOfCaption)
 	if direction > 0 {
-		return index >= 0 || slices.Contains(pairs, eraseDisplayedMemory)
+		return index >= 0 || slices.Contains(pairs, eraseDisplayedMemory) || slices.Contains(pairs, carriageReturn)
+	}
+	if index < 0 {
+		return hasAllDisplayedRows(pairs)
 	}
 	earlier := pairs[index+1:]
-	return index >= 0 && (slices.Contains(earlier, eraseNonDisplayedMemory) || slices.Contains(earlier, endOfCaption))
+	return slices.Contains(earlier, eraseNonDisplayedMemory) || slices.Contains(earlier, endOfCaption)
+}
+
+// hasAllDisplayedRows reports whether pairs select roll-up or paint-on mode, and erase or scroll out all earlier text.
+func hasAllDisplayedRows(pairs []uint16) bool {
+	const maxRowCount = 4
+	var rowCount int
+	var hasMode bool
+	for _, pair := range pairs {
+		hasMode = hasMode || pair == resumeDirectCaptioning || pair >= rollUpTwoRows && pair <= rollUpFourRows
+		if pair == carriageReturn {
+			rowCount++
+		}
+	}
+	return hasMode && (rowCount > maxRowCount || slices.Contains(pairs, eraseDisplayedMemory))
 }
 
 // listCaptionSamples reads only the index.

@@ -177,3 +177,23 @@ func TestTimedTextKeepsItsStyles(t *testing.T) {
 	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=s=64x64:d=2 -i %s -c:s mov_text", path))
 	require.Equal(t, "00:00:00.500 --> 00:00:01.500\n"+text+"\n\n", title.encodeCues(t, 0))
 }
+
+func TestRollingAndPaintedCaptionsNeedNoDistantChunk(t *testing.T) {
+	t.Parallel()
+	for _, commands := range []string{"9427 94ad 9470", "942c 9429 9470"} {
+		text := []byte("Scenarist_SCC V1.0\n\n")
+		for second := 0; second < 200; second += 5 {
+			text = fmt.Appendf(text, "00:%02d:%02d:00\t%s 4f4f\n\n", second/60, second%60, commands)
+		}
+		title := probeTitle(t, generateFile(t, "mov", "-f lavfi -i color=s=160x96:r=1:d=200 -i %s -map 0 -map 1 -c:s copy "+
+			"-c:v rawvideo -pix_fmt uyvy422 -max_interleave_delta 0", writeTemporaryFile(t, "a.scc", text)))
+		for _, index := range []uint32{20, 80} {
+			job := title.newJob(segment.NewTrack(segment.KindSubtitles, 0), index, index+1)
+			job.File = gappedFile{title.file, []source.Range{{Start: title.file.Size() * 45 / 100, End: title.file.Size() * 55 / 100}}}
+			require.NoError(t, title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
+				require.Contains(t, string(data), "OO")
+				return nil
+			}))
+		}
+	}
+}
