@@ -1,13 +1,18 @@
-# AVI with B-frames and dropped frames plays one gap late
+# AVI with B-frames and dropped frames played one gap late
 
-**Open.** Found by an independent tester (a model) of clients. 97a6821 has it too.
+**Found by** an independent tester (a model) of clients. 97a6821 has it too.
 
-**Symptom.** In MPEG-4 with a slide every 3.08 s, 19 of 20 segments show the previous slide. The file has one keyframe, so this is not
+**Symptom.** In MPEG-4 with a slide every 3.08 s, 19 of 20 segments showed the previous slide. The file has one keyframe, so this is not
 [the shift after a seek](bug-avi-dropped-frames-shift.md).
 
-**Cause,** from reading the code. AVI has no PTS, so ffmpeg gives a frame the DTS of the packet that flushes it from the reorder buffer.
-`Video.UseDecodeTimes` corrects that by `ReorderDepth` nominal frame durations, but the delay is `ReorderDepth` packets.
+**Cause.** AVI has no PTS, so ffmpeg gives a frame the DTS of the packet that flushes it from the reorder buffer. An encoder starts its DTS early by the
+duration of its first `ReorderDepth` frames, and the muxer moves that start to 0. The probe subtracted nominal frame durations instead.
 
-**No fix was attempted.** It would give each frame the DTS of an earlier packet instead of subtracting a constant.
+**Fix.** `adoptSlideDelay` takes the delay from the first packets, if the next ones repeat it. A single gap is a late start, and stays. The last frames have no
+timestamp, and keep the distance of the first. The review compares the delay.
 
-**Test.** `avi_reordered_slides_play_late` is expected to fail.
+**Failed attempt.** Giving each frame the DTS of its own packet made slides from x264 play late.
+
+**Cost.** One more run of ffprobe, only if the first packets hold at most twice `ReorderDepth` frames.
+
+**Test.** `TestReorderedAVISlidesKeepTheirTimes`.

@@ -53,6 +53,8 @@ type Video struct {
 	HasUnorderedTimestamps bool `json:",omitempty"`
 	// SlideDuration is the constant distance of such frames, if that exceeds SourceFrameDuration.
 	SlideDuration time.Duration `json:",omitempty"`
+	// FlushedFrameDuration, if set, is the distance of the last frames, which no packet flushes, so that they have no timestamp.
+	FlushedFrameDuration time.Duration `json:",omitempty"`
 	// ReadsByIndex means that ffmpeg can take the position and the timestamp of every packet from the index of an AVI file.
 	ReadsByIndex bool `json:",omitempty"`
 	// UntimedFrameCount is the number of frames, if their times are known only by counting from the first.

@@ -70,6 +70,17 @@ func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
 	expectSymptom(t, peak < 0.01, "segment 195 is silent")
 }
 
+// A program stream has one timestamp for each packet, so the times of the other frames in it are not stored.
+func TestProgramStreamDoesNotStoreTheTimesOfSmallFrames(t *testing.T) {
+	t.Parallel()
+	generateSource := func(firstDelayedFrame string) []byte {
+		filter := "setpts='PTS+5*gte(N," + firstDelayedFrame + ")'"
+		return signal{extension: "mpg", options: "-an", videoFilter: filter}.generateSource(t)
+	}
+	data := generateSource("3")
+	require.True(t, bytes.Equal(data, generateSource("6")), "the position of the pause is stored")
+}
+
 func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
 	t.Parallel()
 	isKept := func(number int) bool { return number%50 < 20 || number%7 == 0 }
@@ -84,15 +95,6 @@ func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
 		}
 	}
 	expectSymptom(t, wrongCount > 5, "%d frames are shown at another time", wrongCount)
-}
-
-func TestAVIWithZerosInItsIndexKeepsItsTimes(t *testing.T) {
-	t.Parallel()
-	data := signal{extension: "avi", options: "-c:v mpeg4 -g 5 -an"}.generateSource(t)
-	const entryBytes = 16
-	clear(data[bytes.LastIndex(data, []byte("idx1"))+8+20*entryBytes:][:20*entryBytes])
-	number := decodeFrameNumbers(t, probeTitle(t, data).encodeWithInit(t, segment.Track360p, 2))[0]
-	expectSymptom(t, number != 100, "segment 2 starts with frame %d, expected 100", number)
 }
 
 func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {

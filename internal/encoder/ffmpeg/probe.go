@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/avi"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
@@ -92,9 +93,14 @@ func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 		return nil, err
 	}
 	if p.metadata, err = matroska.ReadMetadata(reader); err == nil {
-		plain = p.metadata.DescribePlainFile(reader)
+		return p.metadata.DescribePlainFile(reader), nil
+	} else if !errors.Is(err, container.ErrUnsupported) {
+		return nil, err
 	}
-	return plain, ignoreUnsupported(err)
+	if p.data.Patches, err = avi.RepairIndex(reader); err == nil {
+		p.source = mp4.ApplyPatches(p.source, p.data.Patches)
+	}
+	return nil, ignoreUnsupported(err)
 }
 
 func (p *titleProbe) describeSource(ctx context.Context) error {

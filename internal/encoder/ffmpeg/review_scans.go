@@ -30,10 +30,12 @@ func (r *review) compareScans(context.Context) error {
 	switch stored, current := r.stored.data.Description.Video, r.current.data.Description.Video; {
 	case max(len(r.stored.data.Spans), 1) != max(len(r.current.data.Spans), 1):
 		return newDefect("a jump of the timestamps was missed, or a pause was removed")
+	case r.current.data.Description.Format == "avi" && len(r.current.data.Patches) != len(r.stored.data.Patches):
+		return newDefect("seeks counted the entries of a damaged index")
 	case current == nil:
 		return nil
 	case current.HasUnorderedTimestamps != stored.HasUnorderedTimestamps || current.DecoderDelay != stored.DecoderDelay ||
-		current.SlideDuration != stored.SlideDuration:
+		current.SlideDuration != stored.SlideDuration || current.FlushedFrameDuration != stored.FlushedFrameDuration:
 		return newDefect("frames were timed in decoding order")
 	case current.UntimedFrameCount != stored.UntimedFrameCount:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")

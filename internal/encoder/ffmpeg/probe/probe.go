@@ -121,7 +121,7 @@ func describeHead(
 func needsMorePackets(stream *streamReport, format string) bool {
 	switch stream.Type {
 	case "video":
-		return len(stream.frames) == 0
+		return len(stream.frames) == 0 || (format == "avi" || format == formatASF) && len(stream.packets) <= 2*stream.ReorderDepth
 	case "audio":
 		return len(stream.frames) < minGridFrameCount
 	default:

@@ -51,9 +51,24 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		if rate := report.BaseFrameRate.getValue(); rate > 0 && rate < minFrameRate {
 			video.DecoderDelay = convertSeconds(float64(video.ReorderDepth) / rate) // SourceFrameDuration is that of the output.
 		}
+		adoptSlideDelay(report, video)
 	}
 	describeOrientation(report, video)
 	return video
+}
+
+// adoptSlideDelay raises DecoderDelay of video without PTS whose first frames are far apart. An encoder starts its DTS
+// early by the duration of the first ReorderDepth frames, so that duration occurs twice. A single gap is a late start.
+func adoptSlideDelay(report *streamReport, video *media.Video) {
+	depth, packets := video.ReorderDepth, report.packets
+	if depth == 0 || len(packets) <= 2*depth || packets[0].DTS == nil || packets[depth].DTS == nil || packets[2*depth].DTS == nil {
+		return
+	}
+	ticks, nextTicks := *packets[depth].DTS-*packets[0].DTS, *packets[2*depth].DTS-*packets[depth].DTS
+	if delay := report.convertTimestamp(ticks); max(ticks-nextTicks, nextTicks-ticks) <= 1 &&
+		delay > time.Duration(2*depth)*video.SourceFrameDuration+media.TimestampPrecision {
+		video.DecoderDelay, video.FlushedFrameDuration = delay, delay/time.Duration(depth)
+	}
 }
 
 // describeFirstFrame corrects the colours of video, and sets HasLaterSize.

@@ -68,6 +68,12 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		offset := (in.TimestampOffset + media.TimestampPrecision/2).Microseconds()
 		filter += fmt.Sprintf(",trim=start_pts=%d:end_pts=%d", video.Start.Microseconds()-offset, video.End.Microseconds()-offset)
 	}
+	if video.FlushedFrameDuration > 0 {
+		// Timestamps after the last packet are ffmpeg's guesses. Such a frame needs a predecessor.
+		limit := (video.End - video.SourceFrameDuration/2 - video.DecoderDelay - in.TimestampOffset).Microseconds()
+		filter += fmt.Sprintf(",select='lt(pts,%[1]d)+selected_n',setpts='if(lt(PTS,%[1]d),PTS,PREV_OUTPTS+%d)'",
+			limit, video.FlushedFrameDuration.Microseconds())
+	}
 	if !video.HasUnorderedTimestamps && video.UntimedFrameCount == 0 {
 		return filter
 	}
