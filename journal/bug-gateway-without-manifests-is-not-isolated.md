@@ -4,5 +4,7 @@
 - **Symptom:** with that directory unmounted, new titles answered 502 without `isolated`, while another gateway opened them.
 - **Cause:** the test of the source looked up a name for which the manifests are not consulted.
 - **Fix:** that name ends in `.playhead`, and the error names the flag. The response was `isolated` 17 s after the unmount.
-- **Cost:** one more look-up every 5 s. An empty `--manifests` directory counts as not mounted in the status too.
+- **Cost:** one more look-up every 5 s.
+- **Regression,** found by a tester (a model): a directory that had no manifest yet made the status `degraded`. A failure now counts only after the
+  gateway has read the manifests once. A gateway that starts without the mount cannot tell the two apart, and is not isolated.
 - **Test:** `TestUnmountedManifestsMakeTheSourceUnreadable`.

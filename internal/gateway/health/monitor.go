@@ -15,8 +15,8 @@ import (
 const (
 	sourceCheckInterval = 5 * time.Second
 	sourceCheckTimeout  = 5 * time.Second
-	// absentTitleName is looked up to test the source, which takes no listing. Its extension covers --manifests too.
-	absentTitleName = "playhead-health-check" + sealed.ManifestExtension
+	// absentTitleName is looked up to test the source, which takes no listing.
+	absentTitleName = "playhead-health-check"
 	// errorRetention is the time for which an error response is a fault of the gateway.
 	errorRetention = 10 * time.Second
 )
@@ -39,17 +39,25 @@ func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog) {
 	m.mutex.Lock()
 	m.stalls, _ = catalog.(source.StallReporter)
 	m.mutex.Unlock()
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, sourceCheckInterval) {
+	for hasReadManifests := false; ctx.Err() == nil; _ = wait.Sleep(ctx, sourceCheckInterval) {
 		timer := time.AfterFunc(sourceCheckTimeout, func() { m.setSourceError(fmt.Errorf("no answer within %s", sourceCheckTimeout)) })
 		checkContext, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
-		_, err := catalog.GetRevision(checkContext, absentTitleName)
+		err := lookUpAbsentTitle(checkContext, catalog, absentTitleName+sealed.ManifestExtension)
+		// That name covers --manifests too. An empty directory there is no fault before its first manifest.
+		if hasReadManifests = hasReadManifests || err == nil; !hasReadManifests && checkContext.Err() == nil {
+			err = lookUpAbsentTitle(checkContext, catalog, absentTitleName)
+		}
 		timer.Stop()
 		cancel()
-		if problem.GetCode(err) == problem.TitleNotFound {
-			err = nil
-		}
 		m.setSourceError(err)
 	}
+}
+
+func lookUpAbsentTitle(ctx context.Context, catalog source.Catalog, name string) error {
+	if _, err := catalog.GetRevision(ctx, name); problem.GetCode(err) != problem.TitleNotFound {
+		return err
+	}
+	return nil
 }
 
 func (m *Monitor) setSourceError(err error) {
