@@ -38,8 +38,11 @@ A held seek still misses P4 on a slow source, and in a container without an inde
 - Failing seeks with that audit at a damaged chunk. The same tester showed that one flipped bit then stopped every segment.
   Its progress now passes such a chunk, and only its record is withheld. A missing chunk still fails later held seeks, unlike on
   97a6821: the alternative is to risk wrong frames in the titles that give reason for doubt.
-- A short hold of every seek. Not built: the held rows are its cost for each title and each worker until the audit is recorded, which leaves
-  a single-core worker no time for the encode, and the frames after its timeout are as wrong as before.
+- A hold of every seek for up to 2 s. It was built, and gave `inherited_pps_before_audit` right frames (40.9 dB against 11.9 dB). In an S3 mock in Python with
+  30 ms of latency, a cold seek to 90% of an ordinary MP4 with 2 s GOPs took 0.74-0.79 s instead of 0.18-0.20 s for 40 minutes, and 2.28-2.31 s instead of
+  0.17-0.24 s for 2 h (two runs). A title of that length thus reaches the timeout, stays unproven, and leaves a single-core worker under 1 s for the encode.
+- Evidence at the target of the seek. In `inherited_pps_before_audit` its packets are the same bytes as those before the change.
+  Likewise, a change in a missing chunk need not alter a readable byte, so only a refusal of ordinary titles past every missing chunk excludes it.
 - A record from `seal` or `manifest`. Not built: plain titles and those of `onboard` pass through neither.
 
 **Tests.** `TestPacketAuditFindsSetsBetweenKeyframes`, `TestOnlyAKeyframeWithoutSetsAfterInBandSetsNeedsAPacketAudit`,

@@ -1,19 +1,22 @@
-# A jump or a faster passage between the samples of a probe stayed wrong
+# A jump or a faster passage between the samples of a probe
 
-**Found by** the developers (models), as limits of sampling.
+**Found by** the developers (models), as limits of sampling. Jumps are fixed, and faster passages are open.
 
-**Symptom.** In MPEG-TS of 280 MiB, forward jumps of 11 to 16 s played as gaps. A 30 fps passage in 15 fps Matroska lost half its frames.
+**Symptom.** In MPEG-TS of 280 MiB, forward jumps of 11 to 16 s played as gaps. A 30 fps passage in 15 fps Matroska loses half its frames.
 
 **Cause.** The probe samples a large source, and no job compared its packets with the result.
 
-**Fix.** The job that reads either asks for a full probe before it publishes, and that probe now scans all timestamps. Jumps are watched in the bytes
-that the job reads, and confirmed by the criteria of the probe. The rate is checked in the indexed packets of Matroska, and otherwise by ffprobe.
+**Fix.** A job watches the timestamps in the bytes that it reads, and confirms a jump by the criteria of the probe. It then asks for a full probe
+before it publishes, and that probe scans all timestamps.
 
-**Cost.** An affected title gets one new version, whose viewers wait for a read of the whole source. Each video job of a title over 32 MiB without an index, at under
-24 fps, runs one more process. Other jobs read more only where their timestamps have a gap of over 10 s.
+**Cost.** An affected title gets one new version, whose viewers wait for a read of the whole source. An ordinary MPEG-TS title of 40 minutes, in an S3 mock with
+30 ms of latency, read 187-189 MB for its probe and a cold seek of 0.23-0.26 s, against 189-191 MB and 0.23-0.46 s before (two runs).
+MPEG-TS and MPEG-PS of over 100 MiB kept their versions with a missing chunk, and with each of six flipped bits of a timestamp.
 
-**Still open.** Unindexed video at 24 or 25 fps is not checked, since every ordinary broadcast job would run that process. A short audio stream is not searched for:
-a job cannot tell it from one that the probe has rejected.
+**Undone.** Jobs also checked the frame rate of their packets, which gave the test its 30 fps. An independent tester (a model) then showed that one capture stall
+of 200 ms in plain Matroska gave 410 during playback. A stricter criterion would still end the versions of ordinary variable-rate recordings.
 
-**Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved` and `TestFasterPassageBetweenTheSamplesKeepsItsFrames`. Expected to fail:
-`TestFasterPassageOfUnindexedVideoAtAUsualRateKeepsItsFrames`, `TestShortStreamBetweenTheSamplesIsPlayed`.
+**Not built.** A job does not search for a short audio stream, because it cannot tell it from one that the probe has rejected.
+
+**Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`. Expected to fail: `TestFasterPassageBetweenTheSamplesKeepsItsFrames`,
+`TestShortStreamBetweenTheSamplesIsPlayed`.

@@ -34,7 +34,7 @@ type Video struct {
 	Crop          Crop `json:",omitzero"`
 	// HasLaterSize means that the first frames, and so the codec configuration, have another size.
 	HasLaterSize bool `json:",omitempty"`
-	// HasAllSizes means that a full probe has compared the sizes of all keyframes, and the intervals of all frames.
+	// HasAllSizes means that a full probe has compared the sizes of all keyframes.
 	HasAllSizes bool `json:",omitempty"`
 	// PixelAspectRatio is the width of a stored pixel divided by its height.
 	PixelAspectRatio float64

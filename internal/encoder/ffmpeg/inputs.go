@@ -50,9 +50,7 @@ func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, 
 		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
 	}
 	for _, in := range r.listSeekingInputs(timeRange) {
-		if err = r.checkInputFrameRate(ctx, in, timeRange); err != nil {
-			return err
-		} else if err = r.attemptInput(in, timeRange, attempt); !isDecodingFailure(err) {
+		if err = r.attemptInput(in, timeRange, attempt); !isDecodingFailure(err) {
 			return err
 		}
 		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
@@ -173,9 +171,6 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 	}
 	if !isVideo {
 		return input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket), nil
-	}
-	if err := r.checkExcerptFrameRate(excerpt); err != nil {
-		return input.Input{}, err
 	}
 	inheritsSets, err := r.addPacketRepair(reader, excerpt)
 	if err != nil {

@@ -30,9 +30,7 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 		return err
 	}
 	if !p.data.MP4.HasStream(video.Index) {
-		scanner := p.newScanner()
-		scanner.ReadsAll = video.HasAllSizes
-		return scanner.CorrectFrameRate(ctx)
+		return probe.Scanner{Runner: p.runner, Source: p.source, Description: p.data.Description}.CorrectFrameRate(ctx)
 	}
 	// For H.264, ffprobe reports only the field order of the bitstream.
 	if order := p.data.MP4.FindFieldOrder(p.pages, video.Index); order != "" && !video.MayBeInterlaced {

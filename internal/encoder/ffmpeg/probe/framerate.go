@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -104,39 +103,6 @@ func RaiseFrameRate(video *media.Video, intervals iter.Seq[time.Duration]) {
 	}
 }
 
-// ExceedsFrameRate reports whether RaiseFrameRate raises the output rate for frames with the timestamps in times, which it sorts.
-func ExceedsFrameRate(video media.Video, times []time.Duration) bool {
-	if !CanHaveFasterPassages(&video) {
-		return false
-	}
-	rate, intervals := video.FrameRate, listIntervals(times)
-	// The edge of a passage that is decimated has a lower mean rate, at which it would not be.
-	isDecimated := func(interval time.Duration) bool { return math.Round(1/interval.Seconds()/targetFrameRate) > 1 }
-	if video.SourceFrameDuration.Seconds() <= 1/minCinemaFrameRate && slices.ContainsFunc(intervals, isDecimated) {
-		return false
-	}
-	RaiseFrameRate(&video, slices.Values(intervals))
-	return video.FrameRate.Frames*rate.Seconds > rate.Frames*video.FrameRate.Seconds
-}
-
-// HasLowSampledFrameRate reports whether CorrectFrameRate only samples the video, and its rate is below that of cinema.
-func (s Scanner) HasLowSampledFrameRate() bool {
-	video := s.Description.Video
-	return CanHaveFasterPassages(video) && !slices.Contains(constantRateFormats, s.Description.Format) &&
-		!s.isComplete() && video.SourceFrameDuration.Seconds() > 1/minCinemaFrameRate
-}
-
-// ListPacketTimes returns the timestamps of the packets that a command of ffprobe selects.
-func ListPacketTimes(ctx context.Context, runner *process.Runner, command process.Command) (times []time.Duration, _ error) {
-	command.Arguments = append([]string{"-show_entries", "packet=pts_time,dts_time"}, command.Arguments...)
-	err := scanRecords(ctx, runner, command, func(packet scanRecord) {
-		if instant, isKnown := packet.getTime("pts_time", "dts_time"); isKnown {
-			times = append(times, instant)
-		}
-	})
-	return times, err
-}
-
 func setFrameRate(video *media.Video, rate ratio) {
 	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(rate, rate)
 }
@@ -211,7 +177,7 @@ func listIntervals(times []time.Duration) (intervals []time.Duration) {
 func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 	video, format := s.Description.Video, s.Description.Format
 	if !CanHaveFasterPassages(video) || slices.Contains(constantRateFormats, format) ||
-		!s.ReadsAll && !video.MayExceedFrameRate && (format == media.FormatMatroska || !s.isComplete()) {
+		!video.MayExceedFrameRate && (format == media.FormatMatroska || !s.isComplete()) {
 		return nil
 	}
 	readIntervals := wholeSource

@@ -48,12 +48,10 @@ type Scanner struct {
 	Runner      *process.Runner
 	Source      *io.SectionReader
 	Description *media.Description
-	// ReadsAll makes a scan read the whole of a source of any size.
-	ReadsAll bool
 }
 
 func (s Scanner) isComplete() bool {
-	return s.ReadsAll || s.Source.Size() <= maxFullScanBytes || s.Description.Video.End <= s.Description.Video.Start
+	return s.Source.Size() <= maxFullScanBytes || s.Description.Video.End <= s.Description.Video.Start
 }
 
 // formatIntervals returns ffprobe's read intervals for packetCount packets at each position.
