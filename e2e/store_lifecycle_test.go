@@ -31,15 +31,6 @@ func replaceStoreDirectories(t *testing.T, destination, source string) {
 	}
 }
 
-// moveStoreDirectories is replaceStoreDirectories, but keeps the identity of the files, as a mount does.
-func moveStoreDirectories(t *testing.T, destination, source string) {
-	t.Helper()
-	for _, name := range storeNames {
-		require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
-		require.NoError(t, os.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
-	}
-}
-
 // restartStore calls whileStopped while no store node runs.
 func restartStore(t *testing.T, cluster *localcluster.Cluster, whileStopped func()) {
 	t.Helper()
@@ -85,7 +76,7 @@ func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 	_, expected := fetchCurrentSegment(t, cluster, "synthetic-1", 3)
 	require.Contains(t, runFailingProgram(t, "store", "init", "--data-dir", directory), "already hold a store")
 	restartStore(t, cluster, func() {
-		moveStoreDirectories(t, backup, directory)
+		replaceStoreDirectories(t, backup, directory)
 		replaceStoreDirectories(t, directory, t.TempDir())
 	})
 	waitForStatusText(t, cluster, "mount their disks")
@@ -94,7 +85,7 @@ func TestUnmountedDisksCreateNoSecondStore(t *testing.T) {
 	replaceStoreDirectories(t, directory, t.TempDir())
 	requireStartFailure(t, "mount their disks", directory, arguments...)
 
-	moveStoreDirectories(t, directory, backup)
+	replaceStoreDirectories(t, directory, backup)
 	_, actual := fetchCurrentSegment(t, startClusterIn(t, directory, arguments...), "synthetic-1", 3)
 	require.Equal(t, expected, actual)
 }
@@ -111,12 +102,7 @@ func TestRunningGatewayServesARestoredStore(t *testing.T) {
 	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Status)
 	undonePath, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
 
-	restartStore(t, cluster, func() {
-		replaceStoreDirectories(t, cluster.DataDirectory, backup)
-		for _, name := range storeNames { // This keeps the series, as the rollback of a snapshot does.
-			require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDirectory, name, "consensus", "birth-times.v1")))
-		}
-	})
+	restartStore(t, cluster, func() { replaceStoreDirectories(t, cluster.DataDirectory, backup) })
 	waitForStatusOK(t, cluster.Gateways[0]+savedPath)
 	require.Equal(t, expected, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Body)
 	for _, file := range []string{"0.m4s", "init.mp4", "playlist.m3u8", "../original/0.m4s"} {
@@ -131,36 +117,6 @@ func TestRunningGatewayServesARestoredStore(t *testing.T) {
 	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "film.mp4")
 	repeatedPath, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
 	require.Equal(t, undonePath, repeatedPath)
-}
-
-func TestRestoreGivesNoURLASecondVersion(t *testing.T) {
-	t.Parallel()
-	backup := t.TempDir()
-	if strings.TrimSpace(runProgram(t, "stat", "--format=%W", backup)) == "0" {
-		t.Skip("the file system of TMPDIR reports no birth times")
-	}
-	cluster := startCluster(t, buildFakeArguments("--restart=false")...)
-	waitForStore := func() { runProgram(t, playheadPath, "store", "wait", "--data-dir", cluster.DataDirectory) }
-	waitForStore()
-	savedPath, expected := fetchCurrentSegment(t, cluster, "synthetic-1", 0)
-	restartStore(t, cluster, func() {
-		replaceStoreDirectories(t, backup, cluster.DataDirectory)
-		movedDirectory := filepath.Join(cluster.DataDirectory, storeNames[0])
-		require.NoError(t, os.RemoveAll(movedDirectory))
-		require.NoError(t, os.CopyFS(movedDirectory, os.DirFS(filepath.Join(backup, storeNames[0]))))
-	})
-	waitForStore()
-	waitForStatusOK(t, cluster.Gateways[0]+path.Join(path.Dir(savedPath), "200.m4s")) // One copy of three ends no version.
-	undonePath, _ := fetchCurrentSegment(t, cluster, "synthetic-2", 0)
-
-	restartStore(t, cluster, func() { replaceStoreDirectories(t, cluster.DataDirectory, backup) })
-	waitForStore()
-	require.Eventually(t, func() bool {
-		return sendRequest(t, http.MethodGet, cluster.Gateways[0]+undonePath, nil).Status == http.StatusGone
-	}, startTimeout, serverPollInterval, "GET %s: expected status 410", undonePath)
-	newPath, _ := fetchCurrentSegment(t, cluster, "synthetic-2", 0)
-	require.NotEqual(t, undonePath, newPath)
-	require.Equal(t, expected, sendRequest(t, http.MethodGet, cluster.Gateways[0]+savedPath, nil).Body)
 }
 
 func TestRemovalAndRetentionPolicySurviveARestart(t *testing.T) {

@@ -584,10 +584,8 @@ type PollReply struct {
 	// The nodes that the sender's index records as lost, and as removed.
 	CommittedLostNodes uint32 `protobuf:"varint,15,opt,name=committed_lost_nodes,json=committedLostNodes,proto3" json:"committed_lost_nodes,omitempty"`
 	RemovedNodes       uint32 `protobuf:"varint,16,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	// The sender's directory is a copy, in which no start has been committed.
-	IsCopy        bool `protobuf:"varint,17,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -730,13 +728,6 @@ func (x *PollReply) GetRemovedNodes() uint32 {
 		return x.RemovedNodes
 	}
 	return 0
-}
-
-func (x *PollReply) GetIsCopy() bool {
-	if x != nil {
-		return x.IsCopy
-	}
-	return false
 }
 
 type LogSlice struct {
@@ -1072,7 +1063,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"fetchAfter\x12!\n" +
 	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
 	"\bis_blank\x18\a \x01(\bR\aisBlank\x12:\n" +
-	"\x19accepts_duplicate_refusal\x18\b \x01(\bR\x17acceptsDuplicateRefusal\"\xec\x04\n" +
+	"\x19accepts_duplicate_refusal\x18\b \x01(\bR\x17acceptsDuplicateRefusal\"\xd3\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -1093,8 +1084,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\taddresses\x18\r \x03(\tR\taddresses\x12\x19\n" +
 	"\bis_blank\x18\x0e \x01(\bR\aisBlank\x120\n" +
 	"\x14committed_lost_nodes\x18\x0f \x01(\rR\x12committedLostNodes\x12#\n" +
-	"\rremoved_nodes\x18\x10 \x01(\rR\fremovedNodes\x12\x17\n" +
-	"\ais_copy\x18\x11 \x01(\bR\x06isCopy\"a\n" +
+	"\rremoved_nodes\x18\x10 \x01(\rR\fremovedNodes\"a\n" +
 	"\bLogSlice\x12;\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1f.playhead.consensus.v1.PositionR\bprevious\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"J\n" +

@@ -1,10 +1,7 @@
-"""Segments that an undetected restore undoes are encoded again under their URLs.
+"""Segments that a restore undoes are encoded again under their URLs.
 
-Copies without their birth records stand for the rollback of disk snapshots.
 --control restarts the store on its own directories.
 """
-
-import os
 
 from store_cluster import Cluster, run_main
 
@@ -13,8 +10,6 @@ def run_test(is_control):
     with Cluster() as cluster:
         cluster.start_all()
         cluster.restart_store(cluster.back_up_node)
-        for node_id in cluster.store_ids:
-            os.remove(os.path.join(cluster.get_data_directory(node_id) + ".backup", "consensus", "birth-times.v1"))
         digests = cluster.fill_store(8)
         cluster.stop_node("gateway0")
         cluster.restart_store(cluster.back_up_node if is_control else cluster.restore_node)

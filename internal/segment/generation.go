@@ -1,6 +1,6 @@
 package segment
 
-// Series is a random number that a store draws at its creation, and after each restore or loss of most disks. So it never
+// Series is a random number that a store draws at its creation, and after each loss of most of its disks. So it never
 // encodes a version that an earlier store, or a lost commit, has served. Stores of formats before 7 begin with series 0.
 type Series uint32
 

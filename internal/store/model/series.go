@@ -10,8 +10,7 @@ import (
 )
 
 // ErrSeriesEnded means that an object was not stored, because a commit that the store has lost may have had its key.
-var ErrSeriesEnded = errors.New(
-	"the title version predates a restore or the loss of most store disks: get the title again for its new URLs")
+var ErrSeriesEnded = errors.New("the title version predates the loss of most store disks: get the title again for its new URLs")
 
 // SeriesState holds the series of a store. Its zero value is a store that is in series 0.
 type SeriesState struct {

@@ -104,7 +104,7 @@ func Open(config Config) (*Node, error) {
 	opened, err := storage.Open(storage.Config{
 		ID: config.ID, Directory: config.Directory, Logger: config.Logger, CacheBytes: config.CacheBytes,
 		FS:            storage.BlockOnFullDisk(cmp.Or(config.FS, vfs.Default), config.Logger),
-		CanDiscardLog: len(config.Peers) >= 3, IsOnlyNode: len(config.Peers) == 1, DetectsCopies: config.FS == nil,
+		CanDiscardLog: len(config.Peers) >= 3, IsOnlyNode: len(config.Peers) == 1,
 	})
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
@@ -32,7 +31,6 @@ const (
 	tagForgetPack
 	tagEndSeries
 	tagStartSeries
-	tagReplaceSeries
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -99,8 +97,6 @@ func readCommand(input *codec.Decoder) Command {
 		return ForgetPack{PackName: model.ReadPackName(input)}
 	case tagEndSeries:
 		return EndSeries{}
-	case tagReplaceSeries:
-		return ReplaceSeries{Series: segment.Series(input.ReadUint32()), Nonce: input.ReadUvarint()}
 	case tagStartSeries:
 		return StartSeries{Nonce: input.ReadUvarint()}
 	default:

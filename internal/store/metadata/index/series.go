@@ -40,21 +40,3 @@ func (tx *transaction) startSeries(nonce uint64) {
 		series.Latest = segment.Series(nonce)
 	}
 }
-
-// ReplaceSeries is EndSeries and StartSeries, if Series is the latest one.
-type ReplaceSeries struct {
-	Series segment.Series
-	Nonce  uint64
-}
-
-func (c ReplaceSeries) apply(tx *transaction) Result {
-	if tx.state.Series.Latest == c.Series {
-		EndSeries{}.apply(tx)
-		tx.startSeries(c.Nonce)
-	}
-	return Result{Outcome: Applied}
-}
-
-func (c ReplaceSeries) appendTo(buffer []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(buffer, tagReplaceSeries), uint64(c.Series)), c.Nonce)
-}

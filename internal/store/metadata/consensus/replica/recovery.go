@@ -147,7 +147,6 @@ func (c *recovery) finish(method string) {
 	c.Logger.Info("store recovery is complete", "method", method, "applied_index", c.state.AppliedIndex)
 	c.adoptHighestTerm()
 	c.adoptConfirmedAddresses()
-	c.detectRestore()
 	c.writer.next.HardState.Lost = c.getAgreedLostNodes()
 	c.writer.next.HardState.IsBlank = false
 	c.isFinishing = true

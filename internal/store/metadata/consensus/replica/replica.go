@@ -111,7 +111,6 @@ type Replica struct {
 	applier     applier
 	checkpoint  checkpoint
 	proposals   proposalQueue
-	copies      copyState
 }
 
 // New returns a recovering replica.

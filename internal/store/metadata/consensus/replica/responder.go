@@ -61,7 +61,6 @@ func (r *Replica) answerPoll(message *consensuspb.Message) {
 		CommittedLostNodes: uint32(r.state.LostNodes),
 		RemovedNodes:       uint32(r.state.RemovedNodes),
 		IsBlank:            metadata.IsBlank,
-		IsCopy:             r.Storage.IsCopy(),
 	}
 	for id := range r.peers {
 		reply.Addresses = append(reply.Addresses, r.getAddress(model.NodeID(id)))

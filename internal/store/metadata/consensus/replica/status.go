@@ -18,7 +18,7 @@ type Status struct {
 	IsRecovering bool
 	// CanRead means that the index has caught up with a majority since the start.
 	CanRead bool
-	// CanWrite means that the index holds this start's incarnation and the directory has recorded that, so the node may
+	// CanWrite means that the index holds this start's incarnation, so the node may
 	// issue receipts. Proposals also need a Leader.
 	CanWrite bool
 	// Lost holds the nodes that were declared lost on this node and have not returned.
@@ -59,7 +59,7 @@ func (r *Replica) GetStatus() Status {
 	hardState := r.writer.next.HardState
 	status := Status{
 		Term: hardState.Term, CommitIndex: hardState.Commit, Lost: hardState.Lost.ListIDs(),
-		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.copies.isRecorded, Incarnation: r.incarnation,
+		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.canRead && r.incarnation > 0, Incarnation: r.incarnation,
 	}
 	if r.writer.isBusy {
 		status.WriteStall = time.Duration(r.tick-r.writer.startTick) * TickInterval

@@ -72,7 +72,6 @@ func (v *voter) handleTick() {
 	if v.isLeader() && v.incarnation > 0 && !v.state.Series.IsOpen() && v.tick%pollTicks == 0 {
 		_ = v.raft.Propose(encodePayload(batchID{}, index.StartSeries{Nonce: generateID(v.Random)})) // A later tick repeats it.
 	}
-	v.advanceCopyState()
 	if v.incarnation == 0 { // The recovery ended by poll.
 		self, _ := v.state.FindMember(v.ID)
 		v.proposeBarrier(index.Process{Node: v.ID, Nonce: v.nonce, Address: v.Peers[v.ID]}, self.Incarnation)

@@ -31,8 +31,6 @@ type Config struct {
 	CanDiscardLog bool
 	// IsOnlyNode makes the loss of the log's synced tail count as damage, because no peer can supply that tail.
 	IsOnlyNode bool
-	// DetectsCopies enables Storage.IsCopy. FS must then be backed by the operating system.
-	DetectsCopies bool
 }
 
 // Storage is an open directory. The index is never ahead of the log.
@@ -44,7 +42,6 @@ type Storage struct {
 	config                 Config
 	lock                   io.Closer
 	clusterID              atomic.Uint64
-	isCopy                 atomic.Bool
 	logDamage, indexDamage atomic.Pointer[error]
 }
 
@@ -60,8 +57,7 @@ func Open(config Config) (*Storage, error) {
 	storage := &Storage{config: config, lock: lock}
 	syncParent := func() error { return database.SyncParent(config.FS, config.Directory) }
 	for _, step := range []func() error{
-		syncParent, storage.checkAbandoned, storage.loadIdentity, storage.detectCopy,
-		storage.openLog, storage.openIndex, storage.alignLog,
+		syncParent, storage.checkAbandoned, storage.loadIdentity, storage.openLog, storage.openIndex, storage.alignLog,
 	} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, storage.Close())

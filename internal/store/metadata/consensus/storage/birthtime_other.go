@@ -1,5 +1,0 @@
-//go:build !linux
-
-package storage
-
-func readBirthTime(string) (int64, error) { return 0, nil }
