@@ -15,4 +15,4 @@
   Single age files are never rewritten.
 - **Also fixed:** `seal` wrote headers of over 64 KiB, which no node reads. 43 post-quantum recipients suffice. It now fails.
 - **Tests:** `TestRekeyAddsARecipientToAManifestOfTheCurrentKey` and `TestRekeySucceedsOnlyIfTheAddedRecipientOpensTheManifest` in e2e,
-  `TestRekeyKeepsTheRecipientsOfAManifestWithoutFingerprints`, `TestWriterRejectsAHeaderThatExceedsTheLimitOfReaders`.
+  `TestRekeyKeepsTheRecipientsOfAManifestWithoutFingerprints`, `TestRotationAcceptsTwoEscrowKeysOfWhichOneWasRepeated`, `TestWriterRejectsAHeaderThatExceedsTheLimitOfReaders`.

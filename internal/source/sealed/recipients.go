@@ -53,7 +53,7 @@ func (w Writer) checkRecipients(head []byte, identities []Identity) error {
 }
 
 // mayListAllRecipients reports whether w has each recipient with a fingerprint in head that
-// is not among identities, and the stanzas without a fingerprint could all repeat those.
+// is not among identities, and enough recipients for the stanzas without one, which may repeat those.
 func (w Writer) mayListAllRecipients(head []byte, identities []Identity) bool {
 	var anonymousCount, listedCount int
 	for _, stanza := range listKeyStanzas(head, identities) {
@@ -67,7 +67,7 @@ func (w Writer) mayListAllRecipients(head []byte, identities []Identity) bool {
 			return false
 		}
 	}
-	return anonymousCount <= listedCount
+	return listedCount > 0 && anonymousCount <= w.countForeignRecipients(identities)
 }
 
 // listUnconfirmedRecipients returns the distinct recipients of w that neither a fingerprint in the age header

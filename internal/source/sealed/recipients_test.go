@@ -79,3 +79,20 @@ func TestWriterRejectsAHeaderThatExceedsTheLimitOfReaders(t *testing.T) {
 	err = writer.WriteAgeFile(t.Context(), objectstore.Object{Name: "film.age"}, strings.NewReader("film"))
 	require.ErrorContains(t, err, "too many recipients")
 }
+
+func TestRotationAcceptsTwoEscrowKeysOfWhichOneWasRepeated(t *testing.T) {
+	const name = "film.playhead"
+	store, err := objectstore.OpenStrict(t.TempDir())
+	require.NoError(t, err)
+	identities, recipients := generateIdentities(t, 4, false)
+	writer := Writer{Store: store, Recipients: recipients[:3]}
+	require.NoError(t, writer.WriteAgeFile(t.Context(), objectstore.Object{Name: name}, strings.NewReader("{}")))
+	for _, rekeyer := range []Rekeyer{
+		{Current: identities[0], Recipients: recipients[:2]},
+		{Current: identities[3], OtherIdentities: identities[:1], Recipients: recipients[1:]},
+	} {
+		_, isRewritten, err := rekeyer.rekeyManifest(t.Context(), store, name)
+		require.NoError(t, err)
+		require.True(t, isRewritten)
+	}
+}
