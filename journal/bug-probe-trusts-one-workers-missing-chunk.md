@@ -10,5 +10,7 @@
 whatever it can read. Its success does not count against the first worker.
 
 **Cost.** A damaged title is probed twice. After 2 s without a slot on another worker, the first one can take the retry.
+A hedge counts as the retry: while it had the flag too, a tester (a model) measured a start of 5.3 s instead of 1.9 s. So a hedge that lacks a chunk
+and overtakes the first claim still publishes an incomplete probe.
 
-**Test.** `TestAnIncompleteProbeNeedsASecondWorker`.
+**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestTheHedgeOfAProbeMayBeIncomplete`.

@@ -113,3 +113,18 @@ func TestAnIncompleteProbeNeedsASecondWorker(t *testing.T) {
 		require.NotContains(t, node.Detail, "fails where")
 	}
 }
+
+func TestTheHedgeOfAProbeMayBeIncomplete(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(1, claim.IdleSlack)
+	h.reportSlots(2, -time.Minute)
+	require.True(t, h.stateDemand(1, demand.Demand{
+		Title: newTitle("a"), Tracks: []segment.Track{segment.TrackManifest},
+		Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
+	})[0].NeedsCompleteProbe)
+	hedges := h.advanceTime(3*time.Second, func() []claim.Claim {
+		return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...)
+	})
+	require.NotEmpty(t, hedges)
+	require.False(t, hedges[0].NeedsCompleteProbe)
+}
