@@ -16,3 +16,7 @@ timestamp, and keep the distance of the first. The review compares the delay.
 **Cost.** One more run of ffprobe, only if the first packets hold at most twice `ReorderDepth` frames.
 
 **Test.** `TestReorderedAVISlidesKeepTheirTimes`.
+
+**Open.** A tester (a model) of this fix found that MPEG-4 slides in ASF still play one slide late, and that the last slides of H.264 in AVI can be 6 s early.
+9e49452 has the same output. Probably `adoptSlideDelay` does not match these files. That was not traced, and no further fix was attempted.
+`TestReorderedSlidesWithoutPresentationTimesKeepTheirTimes` is expected to fail.

@@ -24,3 +24,6 @@ reads. The index gains the optional field `EndOffset`; without it, a search for 
 
 **Tests.** TestSparseVideoPlaysAsASequentialDecode (cover, slides, Opus, FLAC, PCM, without cues), TestMatroskaAudioBesideLargeVideo,
 TestStillImageIsFoundWithoutReadingTheAudioAfterIt.
+
+**Unfinished attempt** for displaced audio (`TestDisplacedMatroskaAudioIsNotSilent`). It searches without a limit within the track's `DURATION` tag, and each worker
+caches the ranges that have no block of the track. It was written but never run, so it is not included.
