@@ -158,6 +158,25 @@ func TestClientFollowsAChangeOfAllAddresses(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCallToAHostWithOneAddressWaitsForNoLookUp(t *testing.T) {
+	standardTransport, standardResolver := http.DefaultTransport, net.DefaultResolver
+	defer func() { http.DefaultTransport, net.DefaultResolver = standardTransport, standardResolver }()
+	var hasQuery atomic.Bool
+	base := &http.Transport{DialContext: new(net.Dialer).DialContext}
+	http.DefaultTransport = base
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		hasQuery.Store(true)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}}
+	addresses := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
+	storeAddresses(hostKey{name: "single.test", base: base}, addresses, &resolvedHost{}).resolvedAt = time.Time{}
+	start := time.Now()
+	require.Len(t, (&Client{BaseURL: "http://single.test"}).listGateways(t.Context()), 1)
+	require.Less(t, time.Since(start), healthCheckTimeout)
+	require.Eventually(t, hasQuery.Load, 10*time.Second, time.Millisecond)
+}
+
 func TestDeleteSessionReachesTheGatewayThatTheClientHasLeft(t *testing.T) {
 	var isDeleted atomic.Bool
 	api := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {

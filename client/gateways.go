@@ -74,7 +74,11 @@ func (c *Client) findAddressTransports(ctx context.Context) []*http.Transport {
 	if cached, isCached := resolvedHosts.Load(key); isCached {
 		host = cached.(*resolvedHost)
 	}
-	if time.Since(host.resolvedAt) > resolveInterval {
+	switch {
+	case time.Since(host.resolvedAt) <= resolveInterval:
+	case len(host.addresses) == 1: // The call uses the default transport, so it does not need the result.
+		go resolveHost(context.WithoutCancel(ctx), key, storeAddresses(key, host.addresses, host))
+	default:
 		host = resolveHost(ctx, key, host)
 	}
 	return host.transports

@@ -7,4 +7,5 @@
 - **Cost:** one more look-up every 5 s.
 - **Regression,** found by a tester (a model): a directory that had no manifest yet made the status `degraded`. A failure now counts only after the
   gateway has read the manifests once. A gateway that starts without the mount cannot tell the two apart, and is not isolated.
+  That stays open, as `TestGatewayThatStartsWithoutItsManifestsIsIsolated`. Comparing its result with those of other gateways was not tried.
 - **Test:** `TestUnmountedManifestsMakeTheSourceUnreadable`.

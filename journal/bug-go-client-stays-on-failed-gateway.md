@@ -10,5 +10,7 @@
   `DeleteSession` also goes to the gateways that calls have left, where the demand stayed until it expired. Both were found by reading, and tested against stub servers.
 - **Regression,** found by a tester (a model): a call used the cached addresses at any age, and failed after all had changed. A call now waits
   for the look-up, and dials the name itself if no address responds. `TestClientFollowsAChangeOfAllAddresses`.
-- **Cost:** a held request adds a health check every 0.4 s. A host name is looked up every 5 s, for up to 0.6 s. After a silent gateway, `DeleteSession` takes up to 0.6 s.
+- **Regression,** found by a tester (a model): that wait delayed calls while DNS was silent. A name with one address is now looked up in the
+  background. `TestCallToAHostWithOneAddressWaitsForNoLookUp`.
+- **Cost:** a held request adds a health check every 0.4 s. A host name is looked up every 5 s. With several addresses, a call waits up to 0.6 s for that. After a silent gateway, `DeleteSession` takes up to 0.6 s.
 - **Tests:** client/failover_test.go, and `TestEveryRetryableErrorOfAnIsolatedGatewayNamesTheIsolation`.

@@ -2,6 +2,9 @@ package health
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -38,4 +43,26 @@ func TestUnmountedManifestsMakeTheSourceUnreadable(t *testing.T) {
 			require.Equal(t, step.isReadable, monitor.IsSourceReadable())
 		}
 	})
+}
+
+func TestHealthCheckOfAnArchiveNamesItsEmptyManifests(t *testing.T) {
+	config := archive.Config{Location: t.TempDir(), ManifestLocation: t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(config.Location, "film.mp4"), nil, 0o600))
+	catalog, err := archive.Open(config)
+	require.NoError(t, err)
+	require.NoError(t, lookUpAbsentTitle(t.Context(), catalog, absentTitleName))
+	require.ErrorContains(t, lookUpAbsentTitle(t.Context(), catalog, absentTitleName+sealed.ManifestExtension), "--manifests")
+}
+
+// A bare mount point equals a directory without a manifest, so a fix must give the monitor other evidence.
+func TestGatewayThatStartsWithoutItsManifestsIsIsolated(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		var monitor Monitor
+		go monitor.WatchSource(t.Context(), &overlayCatalog{})
+		if time.Sleep(2 * sourceCheckInterval); monitor.IsSourceReadable() {
+			symptom = errors.New("the source counts as readable with a bare mount point as --manifests")
+		}
+	})
+	knownbug.Expect(t, symptom)
 }
