@@ -10,4 +10,7 @@ waking, 4 to 6 exited, named the restore and kept their disks.
 equal those of a correct restore. Nodes 4 to 6 have the inputs of a finished move. Stopping either side would stop the
 correct case. The documented restore, which stops all nodes first, does not get here.
 
+Evidence that the directories are copies does not help, because those of a correct restore are copies too. A new series for them would
+keep the two stores from sharing URLs, but not from both committing, and [that attempt](bug-restore-gives-second-version.md) was undone.
+
 **Test:** `restore_of_removed_nodes` in e2e/knownbugs, which is expected to fail.
