@@ -7,7 +7,8 @@
 **Fix.** The substream belongs to no program, so the probe stores the program of TrueHD, and the specifier names it. The substream has the
 same sound, and gets a warning instead of a track. The review supersedes a title that was stored without the program.
 
-**Failed attempt.** ffmpeg accepts no index after `i:PID`.
+**Failed attempt.** ffmpeg accepts no index after `i:PID`. Storing the program for all TrueHD superseded correct titles without a substream, as a
+tester (a model) found: `TestReviewKeepsTrueHDWithoutASubstream`.
 
 **Cost.** None: the probe already read the programs.
 

@@ -72,7 +72,7 @@ type Stream struct {
 	Index int
 	ID    int64
 	Codec string
-	// ProgramID is set for TrueHD in MPEG-TS. ffmpeg gives its AC-3 substream the same ID, but no program.
+	// ProgramID is set for TrueHD in M2TS. ffmpeg gives its AC-3 substream the same ID, but no program.
 	ProgramID int `json:",omitempty"`
 	// Start is the timestamp of the first decodable frame. No frame lies after End.
 	Start, End time.Duration

@@ -144,6 +144,15 @@ func TestTrueHDInATransportStreamPlays(t *testing.T) {
 		"-f lavfi -i testsrc2=s=64x48:d=10 -f lavfi -i sine=d=2:r=48000,adelay=8s -ac 2 -c:a truehd -strict -2"))
 	require.Less(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 2))), float32(0.01))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))[:4096]), float32(0.05))
+	title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].ProgramID = 0 })
+	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "other streams")
+}
+
+func TestReviewKeepsTrueHDWithoutASubstream(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "ts", "-f lavfi -i sine=d=4:r=48000 -ac 2 -c:a truehd -strict -2"))
+	title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].ProgramID = 0 })
+	require.NoError(t, title.reviewProbeOfRevision2(t))
 }
 
 func TestOggThatWasCutWithinAGOPPlaysItsAudio(t *testing.T) {

@@ -12,9 +12,10 @@ func (r *report) addAudio(description *media.Description, audio *media.Audio) {
 	if slices.ContainsFunc(description.Audio, isParent) {
 		return
 	}
+	isSubstream := func(other streamReport) bool { return other.Index != audio.Index && other.getID() == audio.ID }
 	hasIndex := func(member streamReport) bool { return member.Index == audio.Index }
 	for _, program := range r.Programs {
-		if audio.Codec == "truehd" && slices.ContainsFunc(program.Streams, hasIndex) {
+		if audio.Codec == "truehd" && slices.ContainsFunc(r.Streams, isSubstream) && slices.ContainsFunc(program.Streams, hasIndex) {
 			audio.ProgramID = program.ID
 		}
 	}
