@@ -9,6 +9,7 @@ Within a second, node 4 quarantined its Raft log as damaged. With five logs lost
 
 **Fix.** With three or more nodes, a start reads the whole log, so the node replaces a damaged one before it is healthy. The soak was not repeated.
 Bits that flip while a node runs are still found only by a read, a compaction or the next start, because a scrub does not read the log.
+That stays open, as `scrub_skips_raft_log` in e2e/knownbugs. No fix for it has been tried.
 
 **Cost.** Each start reads the log, which normally holds at most 128 MiB.
 
