@@ -13,4 +13,7 @@ Opus whose first page ends before the cut is refused, because ffmpeg 5.1 cannot 
 
 **Cost.** One read of 282 bytes for each audio stream of such a file.
 
+**Open.** A model found that refusal of Opus with a cut at 4.3 s. The probe reports a negative duration. No fix was tried.
+`TestCutOggWhoseFirstOpusPagePrecedesTheCutPlays` is expected to fail.
+
 **Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`, `TestCutOggPlaysNoAudioFromBeforeTheCut`.

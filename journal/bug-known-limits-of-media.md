@@ -35,6 +35,9 @@ Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_m
 | Samples of a review, of an MPEG stream or of frame rates miss something; displaced Matroska audio | A fix needs a read of the whole source. Not attempted |
 | An orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
 
+The refusal of ASF from GStreamer, which a model found, is open too: the title lasts from its audio at 0 to the end of its video after 1,000 h.
+No fix was tried. `TestASFWhoseVideoStartsAt1000HoursPlays`, in known_bugs_formats_test.go, is expected to fail.
+
 ## Further inputs
 
 Each of the 16 reproductions of wrong answers in media formats was run with two other inputs, plain and sealed, on a real cluster. They have another codec

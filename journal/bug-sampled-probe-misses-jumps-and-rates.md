@@ -18,5 +18,8 @@ of 200 ms in plain Matroska gave 410 during playback. A stricter criterion would
 
 **Not built.** A job does not search for a short audio stream, because it cannot tell it from one that the probe has rejected.
 
+**Small Matroska.** A model found that a 25 fps file under 4 MiB with a 30 fps passage gets 25 fps. At any size, the probe scans Matroska of 24 or 25 fps only if
+its header or first frames suggest a higher rate. No fix was tried. `TestFasterPassageOfSmallMatroskaKeepsItsFrames` is expected to fail.
+
 **Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`. Expected to fail: `TestFasterPassageBetweenTheSamplesKeepsItsFrames`,
 `TestShortStreamBetweenTheSamplesIsPlayed`.
