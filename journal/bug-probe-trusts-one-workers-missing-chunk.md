@@ -9,7 +9,8 @@
 **Fix.** If another worker takes claims, the first claim of a probe has `NeedsCompleteProbe`, and fails at a missing or damaged chunk. The retry publishes
 whatever it can read. Its success does not count against the first worker.
 
-**Cost.** A damaged title is probed twice. After 2 s without a slot on another worker, the first one can take the retry.
+**Cost.** A damaged title is probed twice: one that started in about 2 s takes 3.4-3.7 s on two idle workers.
+After 2 s without a slot on another worker, the first one can take the retry.
 A hedge counts as the retry: while it had the flag too, a tester (a model) measured a start of 5.3 s instead of 1.9 s. So a hedge that lacks a chunk
 and overtakes the first claim still publishes an incomplete probe.
 
