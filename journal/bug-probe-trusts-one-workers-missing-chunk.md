@@ -15,3 +15,4 @@ A hedge counts as the retry: while it had the flag too, a tester (a model) measu
 and overtakes the first claim still publishes an incomplete probe.
 
 **Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestTheHedgeOfAProbeMayBeIncomplete`.
+`damaged_title_starts_late` in e2e/knownbugs shows the late start.

@@ -215,3 +215,8 @@ Alternating runs on 32 idle cores. A third pair of the second comparison timed o
 | Coded publishes of 32 KB a second | 11,964, 14,810 | 12,629, 14,531 | 13,718, 14,558 | 13,304, 12,554 |
 | The same of 750 KB | 996, 1,221 | 1,260, 1,100 | 1,205, 1,192 | 1,226, 1,154 |
 | Cached 4 KB segments a second | 53,218, 61,530, 76,046 | 54,128, 57,667, 62,064 | | |
+
+## 40 unused chaos seeds
+
+At a0f4bac, `chaos --scenario random --seed 7400000 --runs 40 --parallel 3` had no violation. It judged P4 in 3,994 waits and P6 in 1,493,
+with a run queue of at most 0.18.
