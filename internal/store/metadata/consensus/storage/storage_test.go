@@ -152,7 +152,9 @@ func TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries(t *testing.T) {
 	require.Greater(t, detectedCount, entryCount)
 }
 
-func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) { checkStartWithDamagedEntry(t, 3) }
+func TestDamagedEntryAtTheAppliedPositionDoesNotPreventStart(t *testing.T) {
+	checkStartWithDamagedEntry(t, 3)
+}
 
 func TestStartFindsADamagedEntryThatItDoesNotReplay(t *testing.T) { checkStartWithDamagedEntry(t, 4) }
 
