@@ -188,7 +188,13 @@ func TestRekeySucceedsOnlyIfTheAddedRecipientOpensTheManifest(t *testing.T) {
 	generateKey("new")
 	arguments := []string{"rekey", directory, "-i", filepath.Join(keys, "new"), "-i", key, "-r", added}
 	require.Contains(t, runFailingProgram(t, arguments...), "2 keys that --identity lacks")
+	require.Contains(t, runFailingProgram(t, append(arguments, "-r", generateKey("other"))...), "2 keys that --identity lacks")
 	runProgram(t, playheadPath, append(arguments, "-r", escrow)...)
+	for _, expected := range []string{"1 rekeyed", "0 rekeyed"} {
+		require.Contains(t, runProgram(t, playheadPath, append(arguments, "--drop-other-recipients")...), expected)
+	}
+	runFailingProgram(t, "seal", "-i", filepath.Join(keys, "escrow"), title, filepath.Join(keys, "copy.age"))
+	runProgram(t, playheadPath, "seal", "-i", filepath.Join(keys, "added"), title, filepath.Join(keys, "copy.age"))
 }
 
 func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {
@@ -205,8 +211,13 @@ func TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey(t *testing.T) {
 	runProgram(t, "bash", "-c", `! "$0" rekey "$1" -i <(cat "$2")`, playheadPath, directory, key)
 	runProgram(t, playheadPath, "seal", "-i", addedKey, key, filepath.Join(directory, "new.playhead"))
 	require.Contains(t, runFailingProgram(t, "rekey", directory, "-i", key), "keygen --promote")
+	newDirectory := t.TempDir()
+	newTitle := filepath.Join(newDirectory, "new.playhead")
+	runProgram(t, playheadPath, "seal", "-i", addedKey, key, newTitle)
+	require.Contains(t, runFailingProgram(t, "rekey", newDirectory, "-i", key), "keygen --promote")
+	runProgram(t, playheadPath, "seal", "-i", addedKey, newTitle, filepath.Join(keys, "copy.age"))
 	runProgram(t, playheadPath, "keygen", "--promote", key)
-	for _, expected := range []string{"2 rekeyed", "0 rekeyed"} {
+	for _, expected := range []string{"1 rekeyed, 1 skipped", "0 rekeyed"} {
 		require.Contains(t, runProgram(t, playheadPath, "rekey", directory, "-i", key), expected)
 	}
 }

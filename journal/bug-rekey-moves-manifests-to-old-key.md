@@ -4,9 +4,8 @@
 - **Symptom:** 97a6821 or `age-keygen` had appended the new key, nobody had promoted it, and one title was sealed to it. `rekey` moved that
   title to the old key and exited with 0.
 - **Cause:** one moved manifest counted as evidence that the first key was the new one.
-- **Fix:** a key file that records no promotion passes only if no title was already under its first key.
-- **Rejected:** refusing every such file. That stops the first `rekey` with a file that was ordered by hand, as `--help` describes.
-- **Limit:** if every title is under the last key of such a file, keys and archive are exactly those of a rotation by hand, so `rekey` moves the titles to the first key,
-  and prints it. `keygen --add` of this release marks its key, which prevents that.
-- **Cost:** a file that was ordered by hand needs the line that the error quotes, once some title has the new key.
+- **Fix:** `rekey` refuses a file of several keys that records no promotion, before it writes anything. `keygen --promote` has recorded it since f3079a9.
+- **Failed attempt:** accepting such a file if no title was under its first key. With every title under the last key, `rekey` still moved them
+  all to the old one and exited with 0. Those inputs are the same as in a rotation by hand, so only the record can tell the two apart.
+- **Cost:** a file that was ordered by hand needs the line that the error quotes. `--identity NEW --identity OLD` needs none.
 - **Test:** `TestRekeyFailsBeforeThePromotionOfAnUnmarkedKey` in e2e.

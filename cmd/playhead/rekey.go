@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -22,8 +21,9 @@ const (
 
 type rekeyOptions struct {
 	sealOutputOptions
-	manifestLocation string
-	excludedPatterns []string
+	manifestLocation     string
+	excludedPatterns     []string
+	dropsOtherRecipients bool
 }
 
 func newRekeyCommand() *cobra.Command {
@@ -43,35 +43,37 @@ is 0 only if every file was inspected, and none needs an old key.`,
 			if len(options.identityFiles) == 0 {
 				return errors.New("--identity: expected a key file")
 			}
-			keyFile, err := keyfile.Read(options.identityFiles[0])
-			if err != nil {
-				return fmt.Errorf("--identity: %w", err)
-			}
-			rekeyer, err := newRekeyer(options, keyFile, arguments[0])
+			rekeyer, err := newRekeyer(options, arguments[0])
 			if err != nil {
 				return err
 			}
-			return runRekeyer(command, rekeyer, keyFile)
+			return runRekeyer(command, rekeyer)
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVarP(&options.identityFiles, "identity", "i", nil, "age key file, with the new key first; repeatable")
 	flags.StringSliceVarP(&options.recipients, "recipient", "r", nil, "further age public key to encrypt to; repeatable")
+	flags.BoolVar(&options.dropsOtherRecipients, "drop-other-recipients", false,
+		"remove every recipient except the new key and those of --recipient")
 	flags.StringVar(&options.manifestLocation, "manifests", "", "directory or s3:// URL of chunk manifests outside the source")
 	flags.StringArrayVar(&options.excludedPatterns, "exclude", nil, excludeUsage)
 	cobra.CheckErr(command.MarkFlagRequired("identity"))
 	return command
 }
 
-// newRekeyer takes the first file of --identity as keyFile.
-func newRekeyer(options rekeyOptions, keyFile keyfile.File, location string) (sealed.Rekeyer, error) {
+func newRekeyer(options rekeyOptions, location string) (sealed.Rekeyer, error) {
 	rekeyer := sealed.Rekeyer{
 		ExcludedPatterns:       appendNestedLocation(options.excludedPatterns, location, options.manifestLocation),
 		SuspectsOtherManifests: options.manifestLocation == "", IsListedName: archive.IsListedName, Parallelism: parallelRekeys,
+		DropsOtherRecipients: options.dropsOtherRecipients,
+	}
+	keyFile, err := keyfile.Read(options.identityFiles[0])
+	if err != nil {
+		return rekeyer, fmt.Errorf("--identity: %w", err)
 	}
 	identities, parseErr := keyfile.ParseFile(keyFile, sealed.ParseIdentity)
 	others, err := sealed.LoadIdentities(options.identityFiles[1:])
-	if err := cmp.Or(parseErr, err, keyFile.CheckPromoted()); err != nil {
+	if err := cmp.Or(parseErr, err, keyFile.CheckPromoted(), keyFile.CheckOrderRecorded()); err != nil {
 		return rekeyer, fmt.Errorf("--identity: %w", err)
 	}
 	options.identities = slices.Concat(identities, others)
@@ -91,10 +93,9 @@ func newRekeyer(options rekeyOptions, keyFile keyfile.File, location string) (se
 	return rekeyer, nil
 }
 
-func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyFile keyfile.File) error {
+func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer) error {
 	progress := newTally[bool](command, "rekeying", "files")
-	var movedCount atomic.Int64
-	rekeyer.OnFile, rekeyer.OnOtherIdentity = progress.record, func() { movedCount.Add(1) }
+	rekeyer.OnFile = progress.record
 	err := closeProgressBar(progress.bar, rekeyer.Run(command.Context()))
 	fmt.Fprintf(command.OutOrStdout(), "Files: %d rekeyed, %d skipped, %d failed. The key is %.62s.\n",
 		progress.counts[true], progress.counts[false], progress.failureCount, rekeyer.Current.Recipient)
@@ -106,10 +107,6 @@ func runRekeyer(command *cobra.Command, rekeyer sealed.Rekeyer, keyFile keyfile.
 			"playhead seal --force FILE FILE, and a path that holds no title needs --exclude", progress.failureCount)
 	case len(progress.counts) == 0:
 		return errors.New("LOCATION holds no manifest: if the cluster has --manifests, pass that location")
-	}
-	// A first key that already opened a title may be the old one.
-	if err := keyFile.CheckOrderRecorded(); err != nil && movedCount.Load() < int64(progress.counts[true]+progress.counts[false]) {
-		return fmt.Errorf("all titles need the first key of --identity, but %w", err)
 	}
 	return nil
 }

@@ -43,31 +43,28 @@ func newRecipientError(foreignCount int) error {
 	return fmt.Errorf("it is also encrypted to %d keys that --identity lacks: pass each with --recipient", foreignCount)
 }
 
-// checkRecipients takes the start of an age file that one of identities opens. It compares
-// counts, so that another recipient can replace a lost key.
-func (w Writer) checkRecipients(head []byte, identities []Identity) error {
-	if _, foreignCount := countStanzas(head, identities); foreignCount > w.countForeignRecipients(identities) {
-		return newRecipientError(foreignCount)
-	}
-	return nil
+// mayDropRecipient reports whether the age header in head has a stanza that none of identities
+// opens, and that no fingerprint attributes to a recipient of w.
+func (w Writer) mayDropRecipient(head []byte, identities []Identity) bool {
+	return slices.ContainsFunc(listKeyStanzas(head, identities), func(stanza keyStanza) bool {
+		return !stanza.hasIdentity && !w.hasRecipientID(stanza.recipientID)
+	})
 }
 
 // mayListAllRecipients reports whether w has each recipient with a fingerprint in head that
 // is not among identities, and enough recipients for the stanzas without one, which may repeat those.
 func (w Writer) mayListAllRecipients(head []byte, identities []Identity) bool {
-	var anonymousCount, listedCount int
+	anonymousCount := 0
 	for _, stanza := range listKeyStanzas(head, identities) {
 		switch {
 		case stanza.hasIdentity:
 		case stanza.recipientID == "":
 			anonymousCount++
-		case w.hasRecipientID(stanza.recipientID):
-			listedCount++
-		default:
+		case !w.hasRecipientID(stanza.recipientID):
 			return false
 		}
 	}
-	return listedCount > 0 && anonymousCount <= w.countForeignRecipients(identities)
+	return anonymousCount <= w.countForeignRecipients(identities)
 }
 
 // listUnconfirmedRecipients returns the distinct recipients of w that neither a fingerprint in the age header

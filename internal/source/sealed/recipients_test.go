@@ -96,3 +96,21 @@ func TestRotationAcceptsTwoEscrowKeysOfWhichOneWasRepeated(t *testing.T) {
 		require.True(t, isRewritten)
 	}
 }
+
+func TestRotationWithAnotherRecipientKeepsAnEscrowKeyWithoutFingerprint(t *testing.T) {
+	const name = "film.playhead"
+	store, err := objectstore.OpenStrict(t.TempDir())
+	require.NoError(t, err)
+	identities, recipients := generateIdentities(t, 4, false)
+	writer := Writer{Store: store, Recipients: recipients[:2]}
+	require.NoError(t, writer.WriteAgeFile(t.Context(), objectstore.Object{Name: name}, strings.NewReader("{}")))
+	rekeyer := Rekeyer{Current: identities[3], OtherIdentities: identities[:1], Recipients: recipients[2:]}
+	_, _, err = rekeyer.rekeyManifest(t.Context(), store, name)
+	require.NoError(t, err)
+	file, err := ReadManifestFile(t.Context(), store, name)
+	require.NoError(t, err)
+	for index := range identities {
+		_, _, err := file.decrypt(t.Context(), identities[index:index+1])
+		require.Equal(t, index > 0, err == nil, "identity %d", index)
+	}
+}

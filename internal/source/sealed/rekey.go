@@ -3,6 +3,7 @@ package sealed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -28,6 +29,8 @@ type Rekeyer struct {
 	ExcludedPatterns []string
 	// Recipients has that of Current.
 	Recipients []age.Recipient
+	// DropsOtherRecipients removes all others from each manifest. Otherwise only OtherIdentities are removed.
+	DropsOtherRecipients bool
 	// Current is the new key. OtherIdentities must no longer open anything, unless they are among Recipients.
 	Current         Identity
 	OtherIdentities []Identity
@@ -35,8 +38,6 @@ type Rekeyer struct {
 	Parallelism int
 	// OnFile is called concurrently for each manifest, each other age file, and each path that cannot be inspected.
 	OnFile func(name string, isRewritten bool, err error)
-	// OnOtherIdentity, if set, is called concurrently for each manifest that is moved from one of OtherIdentities.
-	OnOtherIdentity func()
 }
 
 // ErrNeedsReseal means that an age file that no manifest lists opens only with a retired key.
@@ -68,20 +69,17 @@ func (r Rekeyer) rekeyManifest(
 		if err != nil {
 			return text, false, err
 		}
-		if identity.GetID() == r.Current.GetID() {
-			if len(writer.listUnconfirmedRecipients(file.stored, identities)) == 0 {
-				return text, false, nil
-			}
+		isCurrent, hasOthers := identity.GetID() == r.Current.GetID(), writer.mayDropRecipient(file.stored, identities)
+		switch {
+		case hasOthers && r.DropsOtherRecipients, !hasOthers && !isCurrent:
+			err = writer.writeManifestText(ctx, file.StoredObject, text, file.newRevisionStanza())
+		case !isCurrent && !writer.mayListAllRecipients(file.stored, identities):
+			_, foreignCount := countStanzas(file.stored, identities)
+			err = fmt.Errorf("%w, or remove the others with --drop-other-recipients", newRecipientError(foreignCount))
+		case isCurrent && len(writer.listUnconfirmedRecipients(file.stored, identities)) == 0:
+			return text, false, nil
+		default:
 			err = writer.updateRecipients(ctx, file, identities)
-		} else {
-			if r.OnOtherIdentity != nil {
-				r.OnOtherIdentity()
-			}
-			if err = writer.checkRecipients(file.stored, identities); err == nil {
-				err = writer.writeManifestText(ctx, file.StoredObject, text, file.newRevisionStanza())
-			} else if writer.mayListAllRecipients(file.stored, identities) {
-				err = writer.updateRecipients(ctx, file, identities)
-			}
 		}
 		if !errors.Is(err, objectstore.ErrChanged) || attemptCount == maxRekeyAttempts {
 			return text, err == nil, err
