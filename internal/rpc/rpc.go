@@ -70,10 +70,14 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 	if err := t.CheckAddress(address); err != nil {
 		return nil, err
 	}
+	dialContext := t.DialContext
+	if dialContext == nil {
+		dialContext = processDialer.dialAddress
+	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(t.getCredentials()),
 		grpc.WithNoProxy(),
-		grpc.WithContextDialer(t.DialContext),
+		grpc.WithContextDialer(dialContext),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
