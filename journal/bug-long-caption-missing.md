@@ -13,8 +13,5 @@ both 64 samples and 64 MiB of the source, so a track without padding samples has
 from text. Without the limit, each job of a track that is padding throughout would read the whole source.
 `TestLongCaptionOfALargePaddedTrackIsInAllItsSegments` is expected to fail.
 
-A model found that three-row roll-up captions with a single mode command have two rows at 80 s, because the search backwards ends after
-256 byte pairs. No fix was tried. `TestRollUpCaptionsWithOneModeCommandKeepTheirRows` is expected to fail.
-
 **Test.** `TestCaptionOfOver32SecondsIsInAllItsSegments`. A tester (a model) found that the first fix read too far in roll-up and paint-on mode,
 and so failed 115 s from a missing chunk: `TestRollingAndPaintedCaptionsNeedNoDistantChunk`.

@@ -1,8 +1,10 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -24,20 +27,30 @@ const (
 	// Beyond captionMargin, samples are read while either limit holds, because a track can be padding throughout.
 	maxCaptionContextSamples, maxCaptionContextBytes = 64, 64 << 20
 	maxCaptionBytes                                  = 4 << 20
+	// captionHeaderBytes is the size of the atom header before the pairs of a sample.
+	captionHeaderBytes = 8
 )
 
 // Commands of CEA-608 channel 1.
 const (
 	rollUpTwoRows, rollUpFourRows, resumeDirectCaptioning, carriageReturn = 0x1425, 0x1427, 0x1429, 0x142D
 	eraseDisplayedMemory, eraseNonDisplayedMemory, endOfCaption           = 0x142C, 0x142E, 0x142F
+	resumeCaptionLoading                                                  = 0x1420
 )
+
+// minTextPair is the lowest pair that starts with a character.
+const minTextPair = 0x2000
+
+func isCaptionMode(pair uint16) bool {
+	return pair == resumeCaptionLoading || pair == resumeDirectCaptioning || pair >= rollUpTwoRows && pair <= rollUpFourRows
+}
 
 // listCaptionPairs returns the byte pairs in the atoms of packet, without parity bits and padding.
 func listCaptionPairs(packet []byte) (pairs []uint16) {
-	const headerBytes, parityMask = 8, 0x7F7F
-	for len(packet) >= headerBytes {
-		size := min(max(int(binary.BigEndian.Uint32(packet)), headerBytes), len(packet))
-		for offset := headerBytes; offset+2 <= size; offset += 2 {
+	const parityMask = 0x7F7F
+	for len(packet) >= captionHeaderBytes {
+		size := min(max(int(binary.BigEndian.Uint32(packet)), captionHeaderBytes), len(packet))
+		for offset := captionHeaderBytes; offset+2 <= size; offset += 2 {
 			if pair := binary.BigEndian.Uint16(packet[offset:]) & parityMask; pair != 0 {
 				pairs = append(pairs, pair)
 			}
@@ -70,7 +83,7 @@ func hasAllDisplayedRows(pairs []uint16) bool {
 	var rowCount int
 	var hasMode bool
 	for _, pair := range pairs {
-		hasMode = hasMode || pair == resumeDirectCaptioning || pair >= rollUpTwoRows && pair <= rollUpFourRows
+		hasMode = hasMode || isCaptionMode(pair) && pair != resumeCaptionLoading
 		if pair == carriageReturn {
 			rowCount++
 		}
@@ -85,34 +98,104 @@ func (r *titleReader) listCaptionSamples(stream *media.Stream) (*container.Excer
 	})
 }
 
-// findCaptionContextBound returns the timestamp up to which track must be decoded for the captions at instant.
-// direction is -1 for earlier samples, and 1 for later ones.
-func (r *titleReader) findCaptionContextBound(
-	track *container.Excerpt, instant time.Duration, direction int,
-) (time.Duration, error) {
+// searchCaptionPairs calls isComplete with the pairs of each sample of track from index first on, other than padding, until
+// that returns true. direction is -1 for earlier samples and reversed pairs, and 1 for later ones.
+func (r *titleReader) searchCaptionPairs(
+	track *container.Excerpt, first, direction int, isComplete func(instant time.Duration, pairs []uint16) bool,
+) (hasReachedLimit bool, _ error) {
 	samples, reader := track.Samples, container.NewReader(r.source)
-	getTime := func(index int) time.Duration { return track.Timescale.ConvertToDuration(samples[index].PTS) }
-	first := sort.Search(len(samples), func(index int) bool { return getTime(index) > instant }) + min(direction, 0)
-	margin := captionMargin
-	var pairs []uint16
-	for index := first; index >= 0 && index < len(samples) && !isCaptionContextComplete(pairs, direction); index += direction {
+	for index := first; index >= 0 && index < len(samples); index += direction {
 		if (index-first)*direction >= maxCaptionContextSamples &&
 			(samples[index].Offset-samples[first].Offset)*int64(direction) > maxCaptionContextBytes {
-			break
+			return true, nil
 		}
 		reader.PlanReads(samples[index])
 		packet, err := track.ReadPayload(reader, samples[index])
 		if err != nil {
-			return 0, err
+			return false, err
 		}
-		if found := listCaptionPairs(packet); found != nil {
-			if direction < 0 {
-				slices.Reverse(found)
-			}
-			pairs, margin = append(pairs, found...), max(margin, (getTime(index)-instant).Abs()+time.Second)
+		pairs := listCaptionPairs(packet)
+		if direction < 0 {
+			slices.Reverse(pairs)
+		}
+		if pairs != nil && isComplete(track.Timescale.ConvertToDuration(samples[index].PTS), pairs) {
+			break
 		}
 	}
-	return instant + time.Duration(direction)*margin, nil
+	return false, nil
+}
+
+// findSampleAfter returns the index of the first sample of track that follows instant.
+func findSampleAfter(track *container.Excerpt, instant time.Duration) int {
+	return sort.Search(len(track.Samples), func(index int) bool {
+		return track.Timescale.ConvertToDuration(track.Samples[index].PTS) > instant
+	})
+}
+
+// findCaptionContextBound returns the timestamp up to which track must be decoded, in direction, for the captions at instant.
+func (r *titleReader) findCaptionContextBound(
+	track *container.Excerpt, instant time.Duration, direction int,
+) (time.Duration, error) {
+	first, margin := findSampleAfter(track, instant)+min(direction, 0), captionMargin
+	var pairs []uint16
+	_, err := r.searchCaptionPairs(track, first, direction, func(sampleTime time.Duration, found []uint16) bool {
+		pairs, margin = append(pairs, found...), max(margin, (sampleTime-instant).Abs()+time.Second)
+		return isCaptionContextComplete(pairs, direction)
+	})
+	return instant + time.Duration(direction)*margin, err
+}
+
+// findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits of a search, or
+// beyond a missing chunk, it returns the first one of track.
+func (r *titleReader) findCaptionMode(track *container.Excerpt, instant time.Duration) (mode uint16, _ error) {
+	hasMode := func(_ time.Duration, pairs []uint16) bool {
+		if index := slices.IndexFunc(pairs, isCaptionMode); index >= 0 {
+			mode = pairs[index]
+		}
+		return mode != 0
+	}
+	earlier := *track
+	earlier.Samples = track.Samples[:findSampleAfter(track, instant)]
+	hasReachedLimit, err := r.searchCaptionPairs(&earlier, len(earlier.Samples)-1, -1, hasMode)
+	if hasReachedLimit || problem.GetCode(err) == problem.SourceDamaged {
+		_, err = r.searchCaptionPairs(&earlier, 0, 1, hasMode)
+	}
+	return mode, err
+}
+
+// prependCaptionMode makes excerpt start with the mode command of track, if the captions from instant on inherit that.
+func (r *titleReader) prependCaptionMode(track, excerpt *container.Excerpt, instant time.Duration) error {
+	var inheritsMode bool
+	_, err := r.searchCaptionPairs(excerpt, 0, 1, func(sampleTime time.Duration, pairs []uint16) bool {
+		if slices.ContainsFunc(pairs, isCaptionMode) {
+			inheritsMode = inheritsMode && sampleTime > instant
+			return true
+		}
+		inheritsMode = inheritsMode || slices.Max(pairs) >= minTextPair
+		return false
+	})
+	if !inheritsMode || err != nil {
+		return err
+	}
+	mode, err := r.findCaptionMode(track, instant)
+	excerpt.RepairPacket = func(packet []byte) []byte {
+		if mode == 0 || len(packet) < captionHeaderBytes {
+			return packet
+		}
+		packet = slices.Concat(packet[:captionHeaderBytes], addOddParity(mode), packet[captionHeaderBytes:])
+		binary.BigEndian.PutUint32(packet, binary.BigEndian.Uint32(packet)+2)
+		mode = 0
+		return packet
+	}
+	return err
+}
+
+func addOddParity(pair uint16) []byte {
+	data := binary.BigEndian.AppendUint16(nil, pair)
+	for index, value := range data {
+		data[index] |= byte(1-bits.OnesCount8(value)%2) << 7
+	}
+	return data
 }
 
 // decodeCaptions returns at least the captions that overlap timeRange, in media time.
@@ -123,7 +206,8 @@ func (r *titleReader) decodeCaptions(
 	if err != nil {
 		return nil, err
 	}
-	if timeRange.Start, err = r.findCaptionContextBound(track, timeRange.Start, -1); err != nil {
+	start := timeRange.Start
+	if timeRange.Start, err = r.findCaptionContextBound(track, start, -1); err != nil {
 		return nil, err
 	}
 	if timeRange.End, err = r.findCaptionContextBound(track, timeRange.End, 1); err != nil {
@@ -132,6 +216,8 @@ func (r *titleReader) decodeCaptions(
 	reader := container.NewReader(r.source)
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {
+		return nil, err
+	} else if err := r.prependCaptionMode(track, excerpt, start); err != nil {
 		return nil, err
 	}
 	in := input.NewExcerptInput(excerpt, reader, timeRange, func([]byte) bool { return false })
@@ -150,6 +236,26 @@ func (r *titleReader) decodeCaptions(
 	return cues, err
 }
 
+// checkCaptionMode finds roll-up captions of over two rows, whose text continues for 2*captionMargin without a mode command.
+func (r *review) checkCaptionMode(track *container.Excerpt) error {
+	var mode uint16
+	var modeTime time.Duration
+	var isInherited bool
+	_, err := r.current.searchCaptionPairs(track, 0, 1, func(instant time.Duration, pairs []uint16) bool {
+		index := slices.IndexFunc(pairs, isCaptionMode)
+		if index >= 0 && (mode == 0 || instant < modeTime+captionMargin) {
+			mode, modeTime = pairs[index], cmp.Or(modeTime, instant)
+			return false
+		}
+		isInherited = index < 0 && mode != 0 && instant > modeTime+2*captionMargin && slices.Max(pairs) >= minTextPair
+		return isInherited || index >= 0
+	})
+	if isInherited && mode > rollUpTwoRows && mode <= rollUpFourRows {
+		return newDefect("captions were decoded without their mode command")
+	}
+	return classifyReviewError(err)
+}
+
 // checkLongCaptions finds captions that outlast captionMargin. In a large source, it decodes only around gaps between samples.
 func (r *review) checkLongCaptions(ctx context.Context) error {
 	for _, stream := range r.current.data.Description.Subtitles {
@@ -159,6 +265,8 @@ func (r *review) checkLongCaptions(ctx context.Context) error {
 		track, err := r.current.listCaptionSamples(stream)
 		if err != nil {
 			return classifyReviewError(err)
+		} else if err := r.checkCaptionMode(track); err != nil {
+			return err
 		}
 		timeRanges := []media.TimeRange{{Stream: stream, Start: stream.Start, End: stream.End}}
 		if r.current.source.Size() > maxFullReviewBytes {

@@ -197,3 +197,37 @@ func TestRollingAndPaintedCaptionsNeedNoDistantChunk(t *testing.T) {
 		}
 	}
 }
+
+// generateCaptionRows returns 100 s with a row at each second. rowFormat has the commands around its text, and
+// modes the mode commands by second.
+func generateCaptionRows(t *testing.T, rowFormat string, modes map[int]string, frameSize string) []byte {
+	text, row := []byte("Scenarist_SCC V1.0\n\n"), fmt.Sprintf(rowFormat, strings.Repeat(" 4f4f", 12)[1:])
+	for second := 1; second < 100; second++ {
+		text = fmt.Appendf(text, "00:%02d:%02d:00\t%s\n\n", second/60, second%60, strings.TrimSpace(modes[second]+" "+row))
+	}
+	return generateFile(t, "mov", "-f lavfi -i color=s=%s:r=1:d=100 -i %s -map 0 -map 1 -c:s copy "+
+		"-c:v rawvideo -pix_fmt uyvy422 -max_interleave_delta 0", frameSize, writeTemporaryFile(t, "a.scc", text))
+}
+
+func countCaptionRows(cues string) (rowCount int) {
+	for cue := range strings.SplitSeq(cues, "\n\n") {
+		rowCount = max(rowCount, strings.Count(cue, strings.Repeat("OO", 12)))
+	}
+	return rowCount
+}
+
+func TestRollUpCaptionsWithOneModeCommandKeepTheirRows(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateCaptionRows(t, "94ad 9470 %s", map[int]string{1: "9425", 3: "94a7"}, "64x64"))
+	require.Equal(t, 4, countCaptionRows(title.encodeCues(t, 40)))
+	title = probeTitle(t, generateCaptionRows(t, "94ad 9470 %s", map[int]string{1: "9426"}, "160x96"))
+	require.Equal(t, 3, countCaptionRows(title.encodeCues(t, 40)))
+	job := title.newJob(segment.NewTrack(segment.KindSubtitles, 0), 45, 46)
+	job.File = gappedFile{title.file, []source.Range{{Start: title.file.Size() / 5, End: title.file.Size() / 4}}}
+	require.NoError(t, title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
+		require.Equal(t, 3, countCaptionRows(string(data)))
+		return nil
+	}))
+	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "mode command")
+	require.NoError(t, probeTitle(t, generateCaptionRows(t, "9426 94ad 9470 %s", nil, "64x64")).reviewProbeOfRevision2(t))
+}

@@ -1,0 +1,15 @@
+# CEA-608 captions lost a mode command that was sent only once
+
+**Found by** a model. Three-row roll-up captions had two rows at 80 s.
+
+**Cause.** A job decodes only the samples around its segments, and the decoder starts in two-row roll-up mode. Pop-on captions were right without their command.
+
+**Fix.** If those samples have text before a mode command, the job searches backwards for the latest one and prepends it. Beyond both 64 samples and 64 MiB,
+or at a missing chunk, it takes the first one of the track. The review supersedes a title whose first command for three or four rows is not repeated.
+
+**Cost.** A track that repeats its mode reads no other bytes. Otherwise a job reads the caption samples of up to 64 MiB more, and those before the first mode command.
+
+**Open.** A change of the mode that is sent once is lost beyond those limits. Without them, each job would read a sample from every chunk before it.
+`TestCaptionsKeepADistantChangeOfTheirMode` is expected to fail.
+
+**Test.** `TestRollUpCaptionsWithOneModeCommandKeepTheirRows`.
