@@ -9,11 +9,11 @@ ffmpeg times the first page of Vorbis and FLAC from 0. With Opus, the duration s
 
 **Fix.** The probe starts all streams of such a file at the cut, and stores how many first frames to move before it.
 The video holds its first frame with a valid timestamp, which is the keyframe after the cut.
-Opus whose first page ends before the cut is refused, because ffmpeg 5.1 cannot demultiplex it.
+ffmpeg cannot demultiplex an Opus page with a negative granule position: 97a6821 played such a title without audio, and the first fixes refused it, as a model found.
+The manifest now has a patch for each such page, which sets its position to 0 and adjusts its CRC. This also covers files without video.
 
-**Cost.** One read of 282 bytes for each audio stream of such a file.
+**Cost.** One read of 282 bytes for each Opus stream, and for each audio stream of such a file. A patch has 27 bytes for about a second before the cut.
+The probe of any Ogg file walks its header pages.
 
-**Open.** A model found that refusal of Opus with a cut at 4.3 s. The probe reports a negative duration. No fix was tried.
-`TestCutOggWhoseFirstOpusPagePrecedesTheCutPlays` is expected to fail.
-
-**Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`, `TestCutOggPlaysNoAudioFromBeforeTheCut`.
+**Test.** `TestOggThatWasCutWithinAGOPPlaysItsAudio`, `TestCutOggPlaysNoAudioFromBeforeTheCut`, `TestCutOggWhoseFirstOpusPagePrecedesTheCutPlays`.
+On a cluster, three cuts with and without video played a sweep within 0.2 s, one of them after an upgrade from 97a6821.

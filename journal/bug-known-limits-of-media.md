@@ -10,7 +10,7 @@
 | One cue point for two subtitles with the same start | `mkvinfo` on files of ffmpeg 5.1 and 7.1 | Does not occur: each subtitle has its own. TestSeekShowsTheLongerOfTwoSimultaneousSubtitles |
 | A long Matroska subtitle without cue points is missing after a seek | A cue of 38 s across 130 MB, with a short one within it | See bug-long-subtitle-without-cue-points.md |
 | WMA is 77 to 93 ms off, varying between segments | Pulses in 300 s of WMA and WMV, nine segments each | Does not vary: the 16 ms between segments are their offsets on the AAC frame grid. Audio-only WMA is a constant 46 ms late, as its timestamps state |
-| ASF from GStreamer is refused | `avenc_wmv2`, `avenc_wmav2` and `asfmux` | The file has its audio at 0 and its video at 1,000 h. The refusal names that duration |
+| ASF from GStreamer is refused | `avenc_wmv2`, `avenc_wmav2` and `asfmux` | The file has its audio at 0 and its video at 1,000 h. See bug-asf-from-gstreamer-refused.md |
 | Variable-rate MPEG-PS differs from a sequential decode | 40 s with large and with small frames | Large: no frame differs. Small: 195 of 1,000 frames are off by up to 21, and 108 in the sequential decode. The file has no times for them: see bug-program-stream-frames-without-timestamps.md |
 | A seek in Chromium shows a neighbouring frame | Eight seeks in an original with B-frames at 2 fps | Four showed the previous frame. See bug-seek-shows-neighbouring-frame.md |
 | hls.js places segments of `--b-frames` two frames late | Four seeks at 25 fps | Each showed the right frame. Seeks to a segment boundary were not tried |
@@ -34,9 +34,6 @@ Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_m
 | Silence that an earlier release stored for a chunk that is now lost | The readable bytes do not hold the answer |
 | Samples of a review, of an MPEG stream or of frame rates miss something; displaced Matroska audio | A fix needs a read of the whole source. Not attempted |
 | An orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
-
-The refusal of ASF from GStreamer, which a model found, is open too: the title lasts from its audio at 0 to the end of its video after 1,000 h.
-No fix was tried. `TestASFWhoseVideoStartsAt1000HoursPlays`, in known_bugs_formats_test.go, is expected to fail.
 
 ## Further inputs
 

@@ -122,6 +122,12 @@ func (v *Video) IsStandardDefinition() bool {
 	return min(v.Width, v.Height) <= 576 && max(v.Width, v.Height) < 1280
 }
 
+// GStreamerVideoOffset is what the video encoders of GStreamer add to their timestamps, so that no DTS is negative.
+const GStreamerVideoOffset = 1000 * time.Hour
+
+// HasGStreamerOffset reports whether the packets of the video, but not Start and End, include GStreamerVideoOffset.
+func (v *Video) HasGStreamerOffset() bool { return v.DecoderDelay == GStreamerVideoOffset }
+
 // UseDecodeTimes sets DecoderDelay for a container without PTS, in which a
 // frame gets the DTS of the packet that flushes it from the reorder buffer.
 func (v *Video) UseDecodeTimes() {

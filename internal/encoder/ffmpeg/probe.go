@@ -97,9 +97,10 @@ func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
-	if p.data.Patches, err = avi.RepairIndex(reader); err == nil {
-		p.source = mp4.ApplyPatches(p.source, p.data.Patches)
+	if p.data.Patches, err = avi.RepairIndex(reader); errors.Is(err, container.ErrUnsupported) {
+		p.data.Patches, err = probe.PatchCutOpusPages(reader)
 	}
+	p.source = mp4.ApplyPatches(p.source, p.data.Patches)
 	return nil, ignoreUnsupported(err)
 }
 

@@ -171,7 +171,7 @@ func TestRawAC3ThatOnlyStartsAt44100HzIsNotScaled(t *testing.T) {
 
 func TestCutOggPlaysNoAudioFromBeforeTheCut(t *testing.T) {
 	t.Parallel()
-	for codec, cuts := range map[string][]float64{"libvorbis": {2.8, 4.3}, "flac": {4.3}, "libopus": {2.8}} {
+	for codec, cuts := range map[string][]float64{"libvorbis": {2.8, 4.3}, "flac": {4.3}, "libopus": {2.8, 4.3}} {
 		for _, cutSeconds := range cuts {
 			// The tone pauses from 0.6 s before the cut to 0.5 s after it.
 			whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=8 -f lavfi -i sine=d=8:r=48000 "+
@@ -185,6 +185,41 @@ func TestCutOggPlaysNoAudioFromBeforeTheCut(t *testing.T) {
 			require.InDelta(t, expected, 2*float64(toneIndex)/float64(len(samples)), 0.15, "%s cut at %v s", codec, cutSeconds)
 		}
 	}
+}
+
+func TestCutOggWhoseFirstOpusPagePrecedesTheCutPlays(t *testing.T) {
+	t.Parallel()
+	path := writeTemporaryFile(t, "whole.ogv", generateFile(t, "ogv",
+		"-f lavfi -i testsrc2=s=64x48:d=8 -f lavfi -i sine=d=8:r=48000 -af volume=0:enable='between(t,4.2,4.8)' -g 64 -c:a libopus"))
+	for _, selection := range []string{"-map 0", "-vn"} {
+		title := probeTitle(t, generateFile(t, "ogg", "-ss 4.3 -i %s -c copy %s", path, selection))
+		require.InDelta(t, 3.7, title.Manifest.Duration.Seconds(), 0.05, selection)
+		require.InDelta(t, 0.5, title.findToneStart(t, 0), 0.05, selection)
+	}
+}
+
+// findToneStart returns the media time, in seconds, of the first loud sample in an audio segment.
+func (title *testTitle) findToneStart(t *testing.T, index uint32) float64 {
+	samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, index))
+	toneIndex := slices.IndexFunc(samples, func(sample float32) bool { return sample > 0.05 })
+	return 2 * (float64(index) + float64(toneIndex)/float64(len(samples)))
+}
+
+// GStreamer's asfmux writes audio that starts at 0, and then video that starts at 1,000 h.
+func TestASFWhoseVideoStartsAt1000HoursPlays(t *testing.T) {
+	t.Parallel()
+	const options = "-f lavfi -i color=s=%dx2:d=8 -f lavfi -i sine=d=10 -af volume=0:enable='lt(t,7)' -c:a wmav2 " +
+		"-vf format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',scale=160:96:flags=neighbor,setsar=1,format=yuv420p," +
+		"setpts=PTS+%d/TB -c:v wmv2 -fps_mode passthrough"
+	control, shifted := generateFile(t, "asf", options, barCount, 0), generateFile(t, "asf", options, barCount, 1000*3600)
+	// Unlike ffmpeg, asfmux omits the offset from the play duration in the File Properties Object.
+	const playDurationOffset = 94
+	copy(shifted[playDurationOffset:], control[playDurationOffset:playDurationOffset+8])
+	title := probeTitle(t, shifted)
+	require.InDelta(t, 10, title.Manifest.Duration.Seconds(), 0.1)
+	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 0))
+	require.Equal(t, listNumbers(150, 200), title.decodeSegment(t, 3))
+	require.InDelta(t, 7, title.findToneStart(t, 3), 0.1)
 }
 
 func TestRawAC3WithTwoSampleRatesDoesNotDrift(t *testing.T) {

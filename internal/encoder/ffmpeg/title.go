@@ -39,7 +39,7 @@ type titleData struct {
 	Program *mpeg.Program `json:",omitempty"`
 	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
 	Passages []passage `json:",omitempty"`
-	// Patches corrects an MP4 file for ffmpeg.
+	// Patches corrects an MP4, AVI or Ogg file for ffmpeg.
 	Patches []mp4.Patch `json:",omitempty"`
 	// Remux is nil unless the title has copied tracks.
 	Remux *remux.Plan `json:",omitempty"`

@@ -46,7 +46,15 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 			return nil, err
 		}
 	}
-	return describeHead(ctx, runner, source, head, arguments)
+	description, err := describeHead(ctx, runner, source, head, arguments)
+	if err != nil || description.Video == nil || !description.Video.HasGStreamerOffset() {
+		return description, err
+	}
+	// The analysis must pass all audio to find the frame rate.
+	if head, err = readHead(ctx, runner, source, exhaustiveAnalysisArguments...); err != nil {
+		return nil, err
+	}
+	return describeHead(ctx, runner, source, head, nil)
 }
 
 // lacksDecodeTimes reports whether skipped frames have kept ffprobe from finding the reorder depth of H.264 in a
@@ -105,6 +113,7 @@ func describeHead(
 	if len(description.ListMediaStreams()) == 0 {
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
+	alignASFVideo(description)
 	if err := correctCutOgg(source, description); err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ var continuousCodecs = []string{"adpcm_yamaha", "adpcm_aica", "adpcm_ct", "adpcm
 func (s Scanner) markUnreliableSeeks(ctx context.Context) error {
 	description := s.Description
 	for _, audio := range description.Audio {
-		audio.HasUnreliableSeeks = slices.Contains(continuousCodecs, audio.Codec)
+		audio.HasUnreliableSeeks = audio.HasUnreliableSeeks || slices.Contains(continuousCodecs, audio.Codec)
 	}
 	switch description.Format {
 	case "wav", "w64":

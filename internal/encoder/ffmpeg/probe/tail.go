@@ -31,6 +31,9 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 	// In AVI, a seek loses only the palette.
 	canSeek := !streams[0].HasUnreliableSeeks && !slices.Contains(untimedAudioFormats, description.Format) ||
 		description.Format == "avi"
+	if description.Video != nil && description.Video.HasGStreamerOffset() {
+		canSeek = false // The audio ends before the first video packet.
+	}
 	for _, length := range tailLengths {
 		if canSeek && description.DeclaredDuration > length {
 			intervals = append(intervals, fmt.Sprintf("%f%%", (description.Start+description.DeclaredDuration-length).Seconds()))
@@ -86,6 +89,8 @@ func scanEnds(
 			var timestamp, duration seconds
 			if timestamp.UnmarshalText([]byte(fields[1])) != nil && timestamp.UnmarshalText([]byte(fields[2])) != nil {
 				timestamp = seconds(ends[index])
+			} else if video != nil && index == video.Index && video.HasGStreamerOffset() {
+				timestamp -= seconds(video.DecoderDelay)
 			}
 			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
 			if video != nil && index == video.Index && !video.MayBeInterlaced {
