@@ -152,6 +152,9 @@ func EncodeReport(report claim.Report) *Report {
 	for slot, slack := range report.Slots {
 		message.SlotSlacksUs[slot] = slack.Microseconds()
 	}
+	for _, id := range report.StalledClaims {
+		message.StalledClaims = append(message.StalledClaims, uint64(id))
+	}
 	if registration := report.Registration; registration != nil {
 		// Validated settings hold no value that JSON cannot represent.
 		settings, _ := json.Marshal(registration.Settings)
@@ -189,6 +192,9 @@ func (x *Report) Decode() (report claim.Report, err error) {
 	}
 	for slot, slack := range x.GetSlotSlacksUs() {
 		report.Slots[slot] = DecodeDuration(slack)
+	}
+	for _, id := range x.GetStalledClaims() {
+		report.StalledClaims = append(report.StalledClaims, claim.ID(id))
 	}
 	for offset, outcome := range x.GetOutcomes() {
 		if report.Outcomes[offset], err = outcome.decode(); err != nil {

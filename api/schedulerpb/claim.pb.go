@@ -763,6 +763,7 @@ type Report struct {
 	InputBoundCount uint32     `protobuf:"varint,15,opt,name=input_bound_count,json=inputBoundCount,proto3" json:"input_bound_count,omitempty"`
 	RemuxFault      string     `protobuf:"bytes,16,opt,name=remux_fault,json=remuxFault,proto3" json:"remux_fault,omitempty"`
 	SourceStall     string     `protobuf:"bytes,17,opt,name=source_stall,json=sourceStall,proto3" json:"source_stall,omitempty"`
+	StalledClaims   []uint64   `protobuf:"fixed64,18,rep,packed,name=stalled_claims,json=stalledClaims,proto3" json:"stalled_claims,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -881,6 +882,13 @@ func (x *Report) GetSourceStall() string {
 	return ""
 }
 
+func (x *Report) GetStalledClaims() []uint64 {
+	if x != nil {
+		return x.StalledClaims
+	}
+	return nil
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
@@ -969,7 +977,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xab\x04\n" +
+	"\x10\v\"\xd2\x04\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -985,7 +993,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x11input_bound_count\x18\x0f \x01(\rR\x0finputBoundCount\x12\x1f\n" +
 	"\vremux_fault\x18\x10 \x01(\tR\n" +
 	"remuxFault\x12!\n" +
-	"\fsource_stall\x18\x11 \x01(\tR\vsourceStallJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
+	"\fsource_stall\x18\x11 \x01(\tR\vsourceStall\x12%\n" +
+	"\x0estalled_claims\x18\x12 \x03(\x06R\rstalledClaimsJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 

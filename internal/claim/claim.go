@@ -152,6 +152,8 @@ type Report struct {
 	RemuxFault string
 	// SourceStall is the result of source.StallReporter.DescribeStall.
 	SourceStall string
+	// StalledClaims lists the claims that have mostly waited for their source, for at least a second, and still do.
+	StalledClaims []ID
 	// BackgroundSchedulerCount is the number of schedulers that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundSchedulerCount int

@@ -8,16 +8,19 @@ import (
 )
 
 // maxShareRatio bounds the weight of one key, relative to the free weight. So one key holds
-// about 2/3 of the capacity at most, and n keys leave about 1/(2n+1) of it to the others.
+// about 2/3 of the capacity at most.
 const maxShareRatio = 2
+
+// The last 1/reserveDivisor of the capacity is for keys that hold nothing. Otherwise four keys could take it all.
+const reserveDivisor = 4
 
 // Semaphore is a weighted semaphore with a limit for each key. Callers are admitted in
 // order, except for those whose key is at its limit. It is safe for concurrent use.
 type Semaphore[Key comparable] struct {
-	mutex       sync.Mutex
-	freeWeight  int64
-	heldWeights map[Key]int64
-	waiters     list.List
+	mutex                      sync.Mutex
+	freeWeight, reservedWeight int64
+	heldWeights                map[Key]int64
+	waiters                    list.List
 }
 
 type waiter[Key comparable] struct {
@@ -28,7 +31,7 @@ type waiter[Key comparable] struct {
 
 // NewSemaphore returns a semaphore whose holders have a total weight of at most capacity.
 func NewSemaphore[Key comparable](capacity int64) *Semaphore[Key] {
-	return &Semaphore[Key]{freeWeight: capacity, heldWeights: map[Key]int64{}}
+	return &Semaphore[Key]{freeWeight: capacity, reservedWeight: capacity / reserveDivisor, heldWeights: map[Key]int64{}}
 }
 
 // Acquire waits until key holds weight, which must not exceed the capacity. It holds nothing if ctx ends first.
@@ -78,7 +81,8 @@ func (s *Semaphore[Key]) releaseLocked(key Key, weight int64) {
 func (s *Semaphore[Key]) admitWaitersLocked() {
 	for element := s.waiters.Front(); element != nil; {
 		current, next := element.Value.(*waiter[Key]), element.Next()
-		if heldWeight := s.heldWeights[current.key]; heldWeight == 0 || heldWeight <= maxShareRatio*(s.freeWeight-current.weight) {
+		heldWeight, remainingWeight := s.heldWeights[current.key], s.freeWeight-current.weight
+		if heldWeight == 0 || heldWeight <= maxShareRatio*remainingWeight && remainingWeight >= s.reservedWeight {
 			if current.weight > s.freeWeight {
 				return
 			}

@@ -14,7 +14,7 @@ func TestKeysThatNeverReleaseLeaveCapacityToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		semaphore := NewSemaphore[int](32)
 		var heldCount atomic.Int32
-		for key, expectedCount := range []int32{21, 28, 31} {
+		for key, expectedCount := range []int32{21, 24, 25, 26, 27, 28, 29, 30, 31} {
 			for range 100 {
 				go func() {
 					if semaphore.Acquire(t.Context(), key, 1) == nil {

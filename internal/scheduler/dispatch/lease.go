@@ -181,7 +181,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
-	held.holder.hasOverdueEncode = false
+	t.endStall(held)
 	if outcome.IsCostSample && held.partOffset == 0 {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)
@@ -211,6 +211,9 @@ func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 	entersAt := urgent.computeEntry(index)
 	if index < held.nextIndex {
 		held.hasUrgentPublish = held.hasUrgentPublish || entersAt-held.Cost-t.now < urgentSlack
+		return
+	}
+	if urgent.findStall(index) != nil {
 		return
 	}
 	dueAt := entersAt

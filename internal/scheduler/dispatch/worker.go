@@ -92,6 +92,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)
 	}
+	d.leases.recordStalls(sender, report.StalledClaims)
 	if needsAnswer {
 		if len(sender.assignment.Claims) > 0 {
 			d.sendAssignment(sender)

@@ -33,6 +33,8 @@ type job struct {
 	isSuspended bool
 	// isBlocked means that the job waits for input, which continues while it is suspended.
 	isBlocked bool
+	// exceedsStalledCapacity means that the job was stalled at the last tick, and kept its slot because Manager.stalled was full.
+	exceedsStalledCapacity bool
 }
 
 func (j *job) isStarted() bool { return j.threadCount > 0 }
@@ -80,6 +82,10 @@ func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {
 
 func compareSlack(left, right *job) int { return cmp.Compare(left.Slack, right.Slack) }
 
+func compareVictimSlack(left, right *job) int {
+	return cmp.Compare(left.getVictimSlack(), right.getVictimSlack())
+}
+
 func deleteJob(jobs []*job, deleted *job) []*job {
 	return slices.DeleteFunc(jobs, func(held *job) bool { return held == deleted })
 }
@@ -119,11 +125,14 @@ func (m *Manager) assignSlots() {
 			return
 		}
 		if len(m.running) == m.config.SlotCount {
-			victim := slices.MaxFunc(m.running, compareSlack)
-			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
+			victim := slices.MaxFunc(m.running, compareVictimSlack)
+			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.getVictimSlack()) {
 				return
 			}
 			m.running, m.waiting = deleteJob(m.running, victim), append(m.waiting, victim)
+			if victim.isEvictable() {
+				m.releaseJob(victim)
+			}
 		}
 		m.running, m.waiting = append(m.running, next), deleteJob(m.waiting, next)
 	}

@@ -156,7 +156,7 @@ func (m *Manager) computeSlots() claim.Slots {
 		freeSlack = claim.MaxForegroundSlack
 	}
 	for _, held := range m.running {
-		slots = append(slots, held.Slack)
+		slots = append(slots, held.getVictimSlack())
 	}
 	for _, schedulerLink := range m.links {
 		if !schedulerLink.isResponsive() {
@@ -197,6 +197,7 @@ func (m *Manager) sendReports() {
 			schedulerLink.unanswered = append(schedulerLink.unanswered, report.RequestCount)
 		}
 		report.Slots, report.InputBoundCount = slices.Clone(slots), len(m.inputBound)
+		report.StalledClaims = m.listStalledClaims(schedulerLink)
 		m.relaySchedulerStates(report)
 		m.effects.SendReport(schedulerLink.scheduler, *report)
 		schedulerLink.reportedSlots = append(schedulerLink.reportedSlots[:0], slots...)

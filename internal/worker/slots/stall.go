@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -32,6 +33,30 @@ func (j *job) mayReadWholeSource() bool {
 	return j.Track == segment.TrackManifest && (j.nextIndex > 0 || !j.Title.Generation.IsFirst())
 }
 
+// isEvictable reports whether must work takes the slot of the job, which is then released.
+func (j *job) isEvictable() bool {
+	return j.exceedsStalledCapacity && j.isBlocked && !j.mayReadWholeSource()
+}
+
+// getVictimSlack returns the slack by which the job keeps its slot.
+func (j *job) getVictimSlack() time.Duration {
+	if j.isEvictable() {
+		return claim.MaxForegroundSlack
+	}
+	return j.Slack
+}
+
+func (m *Manager) listStalledClaims(owner *link) (ids []claim.ID) {
+	for _, jobs := range [...][]*job{m.running, m.stalled} {
+		for _, held := range jobs {
+			if held.link == owner && held.isStalled() {
+				ids = append(ids, held.ID)
+			}
+		}
+	}
+	return ids
+}
+
 // updateStalledJobs moves jobs between their slots and m.stalled.
 func (m *Manager) updateStalledJobs() {
 	maps.DeleteFunc(m.evictionTimes, func(_ segment.TitleRef, evictedAt time.Duration) bool {
@@ -47,7 +72,8 @@ func (m *Manager) updateStalledJobs() {
 		}
 	}
 	for _, held := range slices.Clone(m.running) {
-		if held.isStalled() && m.ensureStalledCapacity() {
+		held.exceedsStalledCapacity = held.isStalled() && !m.ensureStalledCapacity()
+		if held.isStalled() && !held.exceedsStalledCapacity {
 			m.running, m.stalled = deleteJob(m.running, held), append(m.stalled, held)
 			m.setSuspended(held, false)
 			m.pollSchedulers()
