@@ -31,7 +31,7 @@ A held seek still misses P4 on a slow source, and in a container without an inde
 **Rejected.**
 - A strict decode as a reason for doubt. Ten changes of x264 and x265 options were decoded with the wrong sets and every flag of ffmpeg's `-err_detect`.
   It reported the four that break the syntax. It reported nothing for another CAVLC quantizer (15.5 dB), scaling matrix (10.1 dB) or chroma
-  offset (18.9 dB, and 20.5 dB in HEVC), nor for two nearly invisible ones.
+  offset (18.9 dB, and 20.5 dB in HEVC), nor for two nearly invisible ones. Changes that break the syntax of HEVC [are now found](bug-incomplete-hevc-pictures-stored.md).
 - The audit of every packet for every title. At the measured rate, each first play of 40 GB would read 76 GB, and seeks would still be wrong for 13 minutes.
 - Holding seeks for that audit up to 256 MiB, or at any size. A seek in 249 MB took 0.9-1.2 s, which would be over 2 minutes at 40 GB. With
   80 MB/s for each worker, a tester (a model) measured 4.0 s for 240 MiB against 0.4 s, in a title that had no change. 125 MiB takes 2.0 s.

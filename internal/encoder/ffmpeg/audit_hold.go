@@ -126,3 +126,23 @@ func (r *titleReader) holdDependentKeyframe(instant time.Duration) error {
 	}
 	return r.hold.holdSeek(instant)
 }
+
+// auditAfterDecodingError returns the error of an audit that explains a damaged HEVC frame by inherited parameter sets.
+func (r *titleReader) auditAfterDecodingError() error {
+	video, instant := r.data.Description.Video, time.Duration(r.hold.seekTime.Load())
+	if video.HasAllInheritedSets || instant <= 0 {
+		return nil
+	}
+	if video.AwaitsAudit {
+		if err := ignoreDamage(r.hold.holdSeek(instant)); err != nil {
+			return err
+		}
+	}
+	if r.hold.requestPacketAudit == nil {
+		return nil
+	}
+	if err := r.hold.requestPacketAudit(instant); problem.GetCode(err) != problem.SourceArchived {
+		return ignoreDamage(err)
+	}
+	return nil
+}

@@ -35,7 +35,8 @@ func (e *Encoder) AuditPackets(ctx context.Context, job encoder.Job, reportProgr
 func (e *Encoder) auditPassagePackets(
 	ctx context.Context, job encoder.Job, data titleData, reportProgress func(time.Duration) error,
 ) error {
-	if !needsPacketAudit(data.Description.Video) {
+	video := data.Description.Video
+	if video == nil || video.HasAllInheritedSets || video.Codec != "hevc" && !needsPacketAudit(video) {
 		return nil
 	}
 	reader := newTitleReader(ctx, job, data, e.logger)

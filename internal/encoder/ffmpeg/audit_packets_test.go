@@ -72,6 +72,24 @@ func TestPacketAuditFindsSetsBetweenKeyframes(t *testing.T) {
 	}
 }
 
+func TestIncompleteHEVCPictureWaitsForTheAudits(t *testing.T) {
+	t.Parallel()
+	requireResidentEncoder(t)
+	splice := mediatest.Splice{
+		Codec: "hevc", Parameters: "ctu=16", OtherParameters: "signhide=1", FrameSize: "640x480",
+		GOPCount: 12, Start: 8, End: 12, FillerBytes: 48 << 20, HasEarlySets: true,
+	}
+	title := probeTitle(t, splice.Generate(t, "film.mp4"))
+	job, packetAudit := title.newPacketAuditedJob(segment.Track360p, 4)
+	file, err := title.buildFile(t, job)
+	require.NoError(t, err)
+	require.True(t, splice.MatchesGOP(t, 4, file))
+	require.Zero(t, packetAudit.startCount)
+	job, _ = title.newPacketAuditedJob(segment.Track360p, 10)
+	_, err = title.buildFile(t, job)
+	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+}
+
 func TestOnlyAKeyframeWithoutSetsAfterInBandSetsNeedsAPacketAudit(t *testing.T) {
 	t.Parallel()
 	const gopCount = 12

@@ -177,6 +177,10 @@ func (r *titleReader) addPacketRepair(reader *container.Reader, excerpt *contain
 		if err := r.holdIndexedSeek(readKeyframe, excerpt.Samples[0].Offset, instant); err != nil {
 			return false, err
 		}
+		if video.Codec == "hevc" {
+			payload, _ := readKeyframe() // The encode repeats the read, and reports its error.
+			r.startsWithoutHEVCSets = inheritance.NewByteStream(video.Codec).SummarizePacket(payload, instant, true).NeedsEarlierSets()
+		}
 		search.isMismatchKnown = r.hasDecoderFailed
 		if pendingSets, err = search.findInheritedSets(excerpt); isDamage(err) {
 			err = nil // The decoder reports it, if it affects these packets.

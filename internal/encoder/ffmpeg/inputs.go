@@ -26,6 +26,11 @@ func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, 
 		if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
 			return err
 		}
+		defer func() {
+			if errors.Is(err, transcode.ErrDamagedFrame) && r.startsWithoutHEVCSets {
+				err = cmp.Or(r.auditAfterDecodingError(), err)
+			}
+		}()
 	}
 	repaired, err := r.repairAudio(ctx, timeRange)
 	if err != nil {

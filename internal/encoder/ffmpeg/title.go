@@ -99,6 +99,8 @@ type titleReader struct {
 	freezesAspectRatio bool
 	// hasDecoderFailed is set by retryWithInheritedSets.
 	hasDecoderFailed bool
+	// startsWithoutHEVCSets means that the first keyframe of the latest HEVC excerpt has no parameter sets of its own.
+	startsWithoutHEVCSets bool
 	// hasAudioDecoderFailed is set by encodeAudio.
 	hasAudioDecoderFailed bool
 	// visitPacket, if set, is called concurrently with the bytes that summarizeSamples reads.

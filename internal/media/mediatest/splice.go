@@ -2,6 +2,7 @@ package mediatest
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,8 @@ type Splice struct {
 	RepeatCount int
 	// HasEarlySets moves the parameter sets of the keyframe at Start to the packet before it.
 	HasEarlySets bool
+	// FrameSize is 128x96 by default.
+	FrameSize string
 
 	sequentialPixels []byte
 }
@@ -57,9 +60,9 @@ type Splice struct {
 // encodeAccessUnits returns each access unit without its delimiter and parameter sets, and those sets.
 func (s *Splice) encodeAccessUnits(t testing.TB, parameters string) (accessUnits [][]byte, sets []byte) {
 	syntax := annexBSyntaxes[s.Codec]
-	stream := runFFmpeg(t, "-f lavfi -i testsrc2=s=128x96:r=1 -frames %d -colorspace bt709 "+
+	stream := runFFmpeg(t, "-f lavfi -i testsrc2=s=%s:r=1 -frames %d -colorspace bt709 "+
 		"%s:aud=1:bframes=0:open-gop=0:scenecut=0:keyint=%d:%s -f %s -",
-		(s.GOPCount+1)*spliceGOPFrames, syntax.encoderOptions, spliceGOPFrames, parameters, s.Codec)
+		cmp.Or(s.FrameSize, "128x96"), (s.GOPCount+1)*spliceGOPFrames, syntax.encoderOptions, spliceGOPFrames, parameters, s.Codec)
 	for _, accessUnit := range bytes.Split(stream, []byte(syntax.delimiter))[1:] {
 		var kept []byte
 		for _, unit := range bytes.Split(accessUnit, []byte(startCode))[1:] {

@@ -61,6 +61,9 @@ func (d *decoder) open(request *resident.Request, input *os.File) error {
 	if err := convertError(C.avcodec_parameters_to_context(d.context, d.stream.codecpar)); err != nil {
 		return fmt.Errorf("configure the decoder: %w", err)
 	}
+	if codec.id == C.AV_CODEC_ID_HEVC {
+		C.mark_buffers(d.context)
+	}
 	options := fmt.Sprintf("strict=%s:threads=%d", resident.DecoderStrictness, request.DecoderThreadCount)
 	if request.Video != nil && request.Video.SkipsDeblocking {
 		options += ":skip_loop_filter=noref"
@@ -94,7 +97,8 @@ func (d *decoder) decodePacket(consumeFrame func(*C.AVFrame) error) error {
 			d.reportError(err)
 			continue
 		}
-		if d.frameCount++; d.frame.decode_error_flags != 0 || d.frame.flags&C.AV_FRAME_FLAG_CORRUPT != 0 {
+		if d.frameCount++; d.frame.decode_error_flags != 0 || d.frame.flags&C.AV_FRAME_FLAG_CORRUPT != 0 ||
+			C.is_incomplete_picture(d.context, d.frame) != 0 {
 			fmt.Fprintln(os.Stderr, resident.CorruptFrameMessage)
 		}
 		if d.frame.nb_samples > 0 {
