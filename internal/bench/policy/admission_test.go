@@ -297,3 +297,11 @@ func TestMildOverloadDoesNotStallPlayingViewers(t *testing.T) {
 		require.LessOrEqual(t, simulate(t, config).RebufferRatio, 0.001)
 	}
 }
+
+func TestALastingPeakWastesNoCapacityOnPartsAndSingleSegments(t *testing.T) {
+	t.Parallel()
+	generated := workload.Config{Name: "linear-arrivals", Duration: 150 * time.Second}
+	for _, config := range buildResidentConfigs(t, generated, 50, 1.09, 2*time.Second) {
+		require.Less(t, simulate(t, config).RebufferRatio, 0.01)
+	}
+}

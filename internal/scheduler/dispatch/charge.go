@@ -81,6 +81,8 @@ func (t *sessionTable) updateCharge(charged *session) {
 	for kind, load := range expected {
 		charge.Load, charge.Reserve = charge.Load.Add(load), charge.Reserve.Add(possible[kind].Add(load.Scale(-1)))
 	}
+	charged.updatePacer()
+	charge.ExceedsAdmission = charged.pacer.exceedsAdmission()
 	t.ledger.SetCharge(charged.account, charge)
 }
 

@@ -20,7 +20,7 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 	pending, owner := first.track.pending[first.index], first.viewer
 	// Gateways leave a viewer who scrubs only the segment at its playhead, to limit it to one slot.
 	isThrottled := first.isBlocking() && owner.findTier(first.index+1) == demand.Background
-	return first.track.id.Kind() == segment.KindVideo && (pending == nil || !pending.hasSplitFailed) &&
+	return first.track.id.Kind() == segment.KindVideo && (pending == nil || !pending.hasSplitFailed) && !first.isPaced() &&
 		!isThrottled && !owner.isLateNewcomer() && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
 }
 

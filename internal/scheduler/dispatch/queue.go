@@ -95,6 +95,8 @@ func (q *workQueue) updateCursor(current *cursor) {
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
 		// The rest of the must window follows the first claim at the same urgency.
 		key = current.viewer.firstClaimKey + current.computeOrderOffset()
+	case current.isPaced():
+		key = max(key, current.viewer.session.pacer.nextClaimAt)
 	}
 	q.queues[class].Set(&current.node, key)
 }

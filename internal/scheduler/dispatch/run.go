@@ -53,7 +53,8 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.
 	if first.track.id.Kind() != segment.KindVideo || first.viewer.hasPreroll(first.index) || p.ledger.IsSchedulerSaturated() {
 		minLength = amortizedRunLength
-	} else if first.viewer.findTier(first.index) == demand.Soon && p.ledger.IsNearCapacity() {
+	} else if first.viewer.findTier(first.index) == demand.Soon && p.ledger.IsNearCapacity() ||
+		p.ledger.HasLastingPeak() && !first.isPaced() {
 		minLength = max(minLength, minLookAheadRunLength)
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure

@@ -51,6 +51,7 @@ func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Cla
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)
 	first.track.title.lastWorker = holder
+	first.viewer.session.recordClaim(planned)
 	return t.addLease(holder, first.track, first.viewer, planned)
 }
 

@@ -35,6 +35,7 @@ type session struct {
 	isProbe bool
 	viewers []*viewer
 	account *ledger.Account
+	pacer   pacer
 	// hasLostGateway is the reason for the last removal of a viewer.
 	hasLostGateway bool
 	// movedTitle is a title that the admitted session has played on another scheduler, or nil.

@@ -25,6 +25,8 @@ type Charge struct {
 	HasPreroll bool
 	// HasPlayed means that a wait would interrupt playback.
 	HasPlayed bool
+	// ExceedsAdmission means that the session has raised its rate or rendition, and that the increase has not fitted yet.
+	ExceedsAdmission bool
 	// Credit is added to the session's waiting time.
 	Credit  time.Duration
 	Gateway GatewayID

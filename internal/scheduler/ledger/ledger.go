@@ -53,6 +53,8 @@ type Ledger struct {
 	// cooldownTicks counts down from loadPeriod after overloadTicks was at holdTicks.
 	cooldownTicks                 int
 	isLoadUnknown, isNearCapacity bool
+	// isOvercommitted and hasLastingPeak can be true while no session waits.
+	isOvercommitted, hasLastingPeak bool
 	// hasPreroll means that any Charge has had HasPreroll, so that even settled charges can be too low.
 	hasPreroll bool
 	// briefTicks counts down from recentPeriod after the admitted sessions were brief.
@@ -124,6 +126,8 @@ func (l *Ledger) Tick(conditions Conditions) {
 	l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
 	l.detectBriefSessions()
 	l.isNearCapacity = sums.Charged[Workers] > promisedLoad*l.capacity[Workers]
+	l.hasLastingPeak = l.isNearCapacity &&
+		l.history.computeRates(l.totals, loadPeriod).MustWork[Workers] > promisedLoad*l.capacity[Workers]
 	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
 	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
@@ -134,6 +138,7 @@ func (l *Ledger) Tick(conditions Conditions) {
 	if isOverloaded {
 		l.revokeProvisionalAdmissions()
 	}
+	l.isOvercommitted = isOverloaded && !l.isWithinCapacity(l.sumSchedulers().Charged)
 	if isOverloaded && l.sumSchedulers().WaitingCount > 0 {
 		l.overloadTicks = min(l.overloadTicks+1, holdTicks)
 	} else {
@@ -148,6 +153,9 @@ func (l *Ledger) Tick(conditions Conditions) {
 
 // IsNearCapacity reports whether the admitted sessions needed more slots than P4 covers at the last Tick.
 func (l *Ledger) IsNearCapacity() bool { return l.isNearCapacity }
+
+// IsOvercommitted reports whether the admitted sessions exceeded a capacity at the last Tick, except in a peak that P4 covers.
+func (l *Ledger) IsOvercommitted() bool { return l.isOvercommitted }
 
 // HasHadCapacity reports whether any Tick has had a slot.
 func (l *Ledger) HasHadCapacity() bool { return l.history.sampleCount > 0 }

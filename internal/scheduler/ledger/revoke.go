@@ -37,13 +37,36 @@ func (l *Ledger) suspendExcess(charged Load) {
 }
 
 func (l *Ledger) suspendAbove(limit Load) {
-	// largestClients also holds the clients whose sessions all wait.
-	for len(l.largestClients) > 0 && len(l.largestClients[0].Value.admitted) > 0 {
-		latest := l.largestClients[0].Value.admitted[0].Value
-		if l.own.Charged.subtract(latest.charge.Load).isWithin(limit) {
+	for _, raised := range l.listAccountsBeyondAdmission() {
+		if !l.suspendIfAbove(raised, limit) {
 			return
 		}
-		latest.isDisplaced = true
-		l.enqueueAccount(latest)
 	}
+	// largestClients also holds the clients whose sessions all wait.
+	for len(l.largestClients) > 0 && len(l.largestClients[0].Value.admitted) > 0 {
+		if !l.suspendIfAbove(l.largestClients[0].Value.admitted[0].Value, limit) {
+			return
+		}
+	}
+}
+
+// suspendIfAbove suspends account if the other charges alone exceed limit, and reports whether it did.
+func (l *Ledger) suspendIfAbove(account *Account, limit Load) bool {
+	if l.own.Charged.subtract(account.charge.Load).isWithin(limit) {
+		return false
+	}
+	account.isDisplaced = true
+	l.enqueueAccount(account)
+	return true
+}
+
+func (l *Ledger) listAccountsBeyondAdmission() (accounts []*Account) {
+	for _, client := range l.largestClients {
+		for _, node := range client.Value.admitted {
+			if node.Value.charge.ExceedsAdmission && node.Value.charge.NeedsAdmission {
+				accounts = append(accounts, node.Value)
+			}
+		}
+	}
+	return accounts
 }

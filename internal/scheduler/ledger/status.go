@@ -43,5 +43,10 @@ func (l *Ledger) sumEnteredWork() float64 {
 	return l.totals.MustWork[Workers] + l.totals.UncalibratedWork
 }
 
-// IsOverloaded reports whether sessions wait for capacity or have within loadPeriod, on any scheduler.
-func (l *Ledger) IsOverloaded() bool { return l.overloadTicks > 0 || l.cooldownTicks > 0 }
+// IsOverloaded reports whether sessions wait for capacity or have within loadPeriod, on any scheduler, or HasLastingPeak is true.
+func (l *Ledger) IsOverloaded() bool {
+	return l.overloadTicks > 0 || l.cooldownTicks > 0 || l.hasLastingPeak
+}
+
+// HasLastingPeak reports whether IsNearCapacity is true, and the must work of the last loadPeriod also exceeds what P4 covers.
+func (l *Ledger) HasLastingPeak() bool { return l.hasLastingPeak }

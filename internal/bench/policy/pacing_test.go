@@ -1,0 +1,41 @@
+package policy
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+)
+
+func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
+	for name, tested := range map[string]struct {
+		viewerCount, changedCount int
+		change                    trace.Line
+	}{
+		"rate":                 {32, 20, trace.Line{Rate: new(2.0)}},
+		"rendition":            {34, 24, trace.Line{Rendition: "1080p"}},
+		"rate to 165% of load": {36, 30, trace.Line{Rate: new(2.0)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config, _ := buildCheckedConfig(t, 20, 2)
+			var lines []trace.Line
+			for index := range tested.viewerCount {
+				lines = append(lines, createSession(index, float64(index), 400, index, 0)...)
+				if change := tested.change; index < tested.changedCount {
+					change.AtSeconds, change.Viewer = new(60.0), new(float64(index))
+					lines = append(lines, change)
+				}
+			}
+			config.Trace = buildTrace(t, lines)
+			config.IsExcluded = func(title *trace.Title) bool { return title.Number < tested.changedCount }
+			unchanged := simulate(t, config)
+			require.Zero(t, unchanged.StalledViewerCount)
+			requireNoneLate(t, unchanged)
+
+			config.IsExcluded = func(title *trace.Title) bool { return title.Number >= tested.changedCount }
+			require.Less(t, simulate(t, config).RebufferRatio, 0.5, "the admission covers at least half of the new demand")
+		})
+	}
+}
