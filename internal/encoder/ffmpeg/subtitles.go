@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
@@ -69,15 +71,32 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	if timeRange.Stream.Codec == subtitles.CodecCEA608 {
 		return r.decodeCaptions(ctx, job.Runner, timeRange)
 	}
-	return r.decodeTextPackets(timeRange)
+	return r.decodeTextPackets(timeRange, job.Manifest.FindTrack(job.Track).Language)
 }
 
-func (r *titleReader) decodeTextPackets(timeRange media.TimeRange) (cues []subtitles.Cue, err error) {
+// encodingSampleMargin is how far around a job the packets of a stream that is not UTF-8 are read, to detect its encoding.
+const encodingSampleMargin = time.Minute
+
+// readEncodingSample returns the intact packets within encodingSampleMargin of timeRange, as lines.
+func (r *titleReader) readEncodingSample(timeRange media.TimeRange) (lines []byte, _ error) {
+	reader := container.NewReader(r.source)
+	timeRange.Start, timeRange.End = timeRange.Start-encodingSampleMargin, timeRange.End+encodingSampleMargin
+	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
+	for index := 0; err == nil && index < len(excerpt.Samples); index++ {
+		var packet []byte
+		packet, err = excerpt.ReadPayload(reader, excerpt.Samples[index])
+		lines, err = append(append(lines, packet...), '\n'), ignoreDamage(err)
+	}
+	return lines, err
+}
+
+func (r *titleReader) decodeTextPackets(timeRange media.TimeRange, language string) (cues []subtitles.Cue, err error) {
 	reader, origin := container.NewReader(r.source), r.data.Description.Origin
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}
+	readSample := sync.OnceValues(func() ([]byte, error) { return r.readEncodingSample(timeRange) })
 	for _, sample := range excerpt.Samples {
 		start, end := excerpt.Timescale.ConvertToDuration(sample.PTS), excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration)
 		if end <= timeRange.Start {
@@ -88,6 +107,13 @@ func (r *titleReader) decodeTextPackets(timeRange media.TimeRange) (cues []subti
 			return nil, fmt.Errorf("read the subtitle at %s: %w", start-origin, err)
 		}
 		text, err := subtitles.DecodePacket(timeRange.Stream.Codec, packet)
+		if err != nil {
+			lines, readErr := readSample()
+			if readErr != nil {
+				return nil, readErr
+			}
+			text, err = subtitles.DecodeLegacyPacket(timeRange.Stream.Codec, packet, lines, language)
+		}
 		if err != nil {
 			return nil, problem.Errorf(problem.SourceDamaged, "decode the subtitle at %s: %w", start-origin, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
@@ -230,4 +231,21 @@ func TestRollUpCaptionsWithOneModeCommandKeepTheirRows(t *testing.T) {
 	}))
 	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "mode command")
 	require.NoError(t, probeTitle(t, generateCaptionRows(t, "9426 94ad 9470 %s", nil, "64x64")).reviewProbeOfRevision2(t))
+}
+
+func TestEmbeddedSubtitlesInALegacyEncodingAreDecoded(t *testing.T) {
+	t.Parallel()
+	for text, codePage := range map[string]*charmap.Charmap{
+		"Grüße aus München": charmap.Windows1252, "На прошлой лекции мы говорили о том, что такое энергия": charmap.Windows1251,
+	} {
+		var file []byte
+		for second := range 50 {
+			file = fmt.Appendf(file, "%d\n00:00:%02[1]d,000 --> 00:00:%02[1]d,900\n%s\n\n", second+1, text)
+		}
+		file, err := codePage.NewEncoder().Bytes(file)
+		require.NoError(t, err)
+		title := probeTitle(t,
+			generateFile(t, "mkv", "-f lavfi -i color=s=64x64:r=1:d=52 -i %s -c:s copy", writeTemporaryFile(t, "a.srt", file)))
+		require.Contains(t, title.encodeCues(t, 10), text)
+	}
 }

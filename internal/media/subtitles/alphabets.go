@@ -1,6 +1,7 @@
 package subtitles
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -67,6 +68,19 @@ func listLatinEncodings(data []byte, language string, mayBeEnglish bool) (encodi
 		return ofLanguage, true
 	}
 	return encodings, false
+}
+
+// accentedName matches a capitalized word with one non-ASCII letter.
+var accentedName = regexp.MustCompile(`\b[A-Z][a-z]*[^\x00-\x7f][a-z]*([ -@]|$)`)
+
+// findCodePageWithoutNames returns the only code page of language in which data, apart from names, is written in its alphabet.
+func findCodePageWithoutNames(data []byte, language string) encoding.Encoding {
+	words := accentedName.ReplaceAll(data, []byte(" "))
+	if encodings, matchesLanguage := listLatinEncodings(words, language, false); matchesLanguage && len(encodings) == 1 &&
+		!utf8.Valid(words) {
+		return encodings[0]
+	}
+	return nil
 }
 
 func (a alphabet) matchesText(data []byte) bool {

@@ -99,8 +99,10 @@ func detectEncoding(data []byte, language string) encoding.Encoding {
 	language, _, _ = strings.Cut(language, "-")
 	detected, detectedLanguage := detectByStatistics(data, sample, language)
 	candidates, matchesLanguage := listLatinEncodings(sample, language, language == "en" || detectedLanguage == "en")
-	if len(candidates) == 0 && !slices.Contains(latinEncodings, detected) {
+	if len(candidates) == 0 && detected != nil && !slices.Contains(latinEncodings, detected) {
 		return detected
+	} else if len(candidates) == 0 {
+		return findCodePageWithoutNames(sample, language)
 	}
 	texts := map[string]encoding.Encoding{}
 	for _, candidate := range candidates {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -48,6 +49,22 @@ func DecodePacket(codec string, packet []byte) (text string, err error) {
 	}
 	text, err = decodeUnicode(packet)
 	return convert(text), err
+}
+
+// DecodeLegacyPacket is DecodePacket for a packet that is not UTF-8, because it has other bytes after a terminator, or
+// because of its encoding. sample holds the packets around it as lines, and language is that of their stream, or empty.
+func DecodeLegacyPacket(codec string, packet, sample []byte, language string) (string, error) {
+	if codec == "mov_text" || codec == "wvtt" {
+		return DecodePacket(codec, packet)
+	}
+	if packet, _, _ = bytes.Cut(packet, []byte{0}); !utf8.Valid(packet) {
+		if detected := detectEncoding(sample, language); detected != nil {
+			if decoded := convertToUTF8(packet, detected); !bytes.ContainsRune(decoded, utf8.RuneError) {
+				packet = decoded
+			}
+		}
+	}
+	return DecodePacket(codec, packet)
 }
 
 func skipFields(packet []byte, separator string, count int) []byte {

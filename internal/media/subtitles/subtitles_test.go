@@ -296,3 +296,16 @@ func TestRomanianWithFewLettersIsNotTakenForPortuguese(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, text, "Bună")
 }
+
+func TestFrequentForeignNameDoesNotHideTheTaggedLanguage(t *testing.T) {
+	expected := formatCues("Ampère midió también la atracción, en el año 1826", 50)
+	actual, err := DecodeFile(encodeText(t, expected, charmap.Windows1252), Tags{Language: "es"})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestLegacyPacketEndsAtItsTerminator(t *testing.T) {
+	text, err := DecodeLegacyPacket("subrip", []byte("été\x00\xff"), nil, "")
+	require.NoError(t, err)
+	require.Equal(t, "été", text)
+}
