@@ -51,6 +51,14 @@ type remuxCall struct {
 	lastFailure  error
 	// declined is asked again if no other worker is left.
 	declined *worker
+	// unanswered lists the requests for copies that have had no response, in the order of their start.
+	unanswered []sentRequest
+}
+
+type sentRequest struct {
+	member      *worker
+	startTime   time.Time
+	answerCount int64
 }
 
 // sendHedged returns neither a response nor an error if no worker answers.
@@ -155,12 +163,36 @@ func (c *remuxCall) recordFailure(member *worker, failure *schedulerpb.Failure) 
 	}
 }
 
+func (c *remuxCall) recordRequest(member *worker) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unanswered = append(c.unanswered, sentRequest{member, time.Now(), member.answerCount.Load()})
+}
+
+// recordResponse marks the requests that a copied segment has overtaken as stalled.
+func (c *remuxCall) recordResponse(member *worker, response *workerpb.RemuxResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.unanswered, func(sent sentRequest) bool { return sent.member == member })
+	if response.GetFailure() == nil && !response.GetIsDeclined() {
+		member.answerCount.Add(1)
+		for _, sent := range c.unanswered[:index] {
+			sent.member.latestStall.Store(&stalledRequest{latencySample{time.Since(sent.startTime), time.Now()}, sent.answerCount})
+		}
+	}
+	c.unanswered = slices.Delete(c.unanswered, index, index+1)
+}
+
 func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *workerpb.RemuxResponse, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// An encode must neither delay copies nor count as their latency.
 	if startTime := time.Now(); !c.request.GetShouldEncode() {
+		c.recordRequest(member)
 		defer func() {
+			if response != nil {
+				c.recordResponse(member, response)
+			}
 			if !response.GetIsDeclined() {
 				c.pool.recordLatency(member, time.Since(startTime))
 			}

@@ -59,6 +59,9 @@ type worker struct {
 	addressHash uint64
 	callPermits *fairshare.Semaphore[segment.TitleVersion]
 	latestCall  atomic.Pointer[latencySample]
+	// answerCount counts the segments that the worker has copied.
+	answerCount atomic.Int64
+	latestStall atomic.Pointer[stalledRequest]
 }
 
 // NewPool returns a pool without workers. unsealer is required only for encrypted titles. The caller must call Run.

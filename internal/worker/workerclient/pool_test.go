@@ -169,3 +169,15 @@ func TestStalledTitleLeavesCallsToOtherTitles(t *testing.T) {
 	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }
+
+func TestRequestsAvoidAStalledWorkerUntilItAnswers(t *testing.T) {
+	pool := startPool(t, 2, noAnswer)
+	stalled := pool.selectWorker(7, nil)
+	_, err := pool.sendHedged(t.Context(), &workerpb.RemuxRequest{}, segment.Key{}, 7)
+	require.NoError(t, err)
+	time.Sleep(2 * sampleLifetime)
+	require.NotSame(t, stalled, pool.selectWorker(7, nil))
+	_, err = (&remuxCall{pool: pool, request: &workerpb.RemuxRequest{}}).sendRequest(t.Context(), stalled)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return pool.selectWorker(7, nil) == stalled }, 10*time.Second, time.Millisecond)
+}

@@ -14,6 +14,7 @@ const (
 	spillLatencyRatio = 2
 	spillMargin       = 100 * time.Millisecond
 	sampleLifetime    = 500 * time.Millisecond
+	stallLifetime     = 30 * time.Second
 	meanSampleCount   = 64
 	// workerSampleCount keeps one seek, which waits for a whole chunk, from moving a worker's other viewers away from its caches.
 	workerSampleCount = 16
@@ -24,6 +25,13 @@ const (
 type latencySample struct {
 	latency    time.Duration
 	measuredAt time.Time
+}
+
+// stalledRequest is a request that got no answer, and whose segment another worker has then copied.
+type stalledRequest struct {
+	latencySample
+	// answerCount is that of the worker at the start of the request. Any later answer shows that the worker is not stalled.
+	answerCount int64
 }
 
 // selectWorker returns one of the two reachable workers outside excluded with the highest rendezvous weights, or nil.
@@ -48,6 +56,10 @@ func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) *worker {
 }
 
 func (p *Pool) estimateLatency(member *worker) time.Duration {
+	if stall := member.latestStall.Load(); stall != nil && stall.answerCount == member.answerCount.Load() &&
+		time.Since(stall.measuredAt) < stallLifetime {
+		return stall.latency
+	}
 	if sample := member.latestCall.Load(); sample != nil && time.Since(sample.measuredAt) < sampleLifetime+sample.latency {
 		return sample.latency
 	}
