@@ -7,7 +7,6 @@
 **Cause.** A packet has one timestamp. Two videos with a pause before frame 3 and before frame 6 give byte-identical files, so no reader can tell them apart:
 `TestProgramStreamDoesNotStoreTheTimesOfSmallFrames`. No fix is possible for those frames.
 
-**Still to fix.** The output also ignores a timestamp that is stored. In the test's source, ffprobe reports the 37th frame 2.48 s after the first, and it is shown after 1.44 s.
-No fix for that has been tried.
+The timestamps that are stored [are used](bug-program-stream-ignores-stored-timestamp.md).
 
 **Test.** `TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes`, which is expected to fail.

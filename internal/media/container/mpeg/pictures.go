@@ -31,8 +31,9 @@ type elementaryStream struct {
 
 // packetTimestamp is the PTS of the first picture that starts at or after offset.
 type packetTimestamp struct {
-	offset  int
-	seconds float64
+	// offset and endOffset delimit the payload of the packet.
+	offset, endOffset int
+	seconds           float64
 	// delaySeconds is the distance from the DTS.
 	delaySeconds float64
 }
@@ -47,6 +48,8 @@ type frame struct {
 	seconds, durationSeconds float64
 	// delaySeconds is that of the frame's packetTimestamp. flushSeconds is the decode time of the next reference frame, or NaN.
 	delaySeconds, flushSeconds float64
+	// minSeconds is a lower bound of seconds: see addAmbiguousTimestamp.
+	minSeconds float64
 }
 
 // frameParser splits a stream into frames, from the first sequence header on.
@@ -78,6 +81,7 @@ func (p *frameParser) addHeader(offset int, code byte, body []byte) {
 		if code == pictureCode {
 			p.next.pictureStart, p.next.lastPictureStart, p.next.pictureType = offset, offset, body[1]>>3&7
 			p.next.seconds, p.next.flushSeconds, p.next.durationSeconds = math.NaN(), math.NaN(), 1/p.frameRate
+			p.next.minSeconds = math.Inf(-1)
 			p.frames, p.next = append(p.frames, *p.next), nil
 		}
 	}
@@ -109,9 +113,10 @@ func (s *elementaryStream) parseFrames() []frame {
 	timestamps := s.timestamps
 	for index := range parser.frames {
 		for current := &parser.frames[index]; len(timestamps) > 0 && timestamps[0].offset <= current.lastPictureStart; {
-			// Muxers disagree about a packet that starts within the headers of a frame.
 			if timestamps[0].offset <= current.start {
 				current.seconds, current.delaySeconds = timestamps[0].seconds, timestamps[0].delaySeconds
+			} else {
+				addAmbiguousTimestamp(parser.frames[index:], timestamps[0])
 			}
 			timestamps = timestamps[1:]
 		}
@@ -119,17 +124,31 @@ func (s *elementaryStream) parseFrames() []frame {
 	return parser.frames
 }
 
+// addAmbiguousTimestamp handles a packet that starts within the headers or the first field of frames[0]. The standard gives
+// its timestamp to that frame, and ffmpeg to the next one. As a lower bound, it cannot shift video with a constant frame rate.
+func addAmbiguousTimestamp(frames []frame, timestamp packetTimestamp) {
+	if len(frames) > 1 && frames[1].start < timestamp.endOffset &&
+		(frames[1].pictureType != bidirectionalPicture || timestamp.delaySeconds == 0) {
+		frames[1].minSeconds = timestamp.seconds
+	} else if timestamp.offset <= frames[0].pictureStart {
+		frames[0].minSeconds = timestamp.seconds
+	}
+}
+
 // listSamples returns the frames in decoding order, with times in microseconds, or nothing if none has a timestamp.
-func (s *elementaryStream) listSamples(reference time.Duration) (samples []container.Sample) {
+// The times before firstStoredPTS are inferred backwards, so they can differ from those of a read from an earlier offset.
+func (s *elementaryStream) listSamples(reference time.Duration) (samples []container.Sample, firstStoredPTS int64) {
 	// Earlier timestamps belong to the pictures before the first sequence header, which are not decodable.
 	firstSequence := max(bytes.Index(s.data, []byte{0, 0, 1, sequenceCode}), 0)
 	lastSkippedPicture := bytes.LastIndex(s.data[:firstSequence], pictureStartCode)
 	s.timestamps = slices.DeleteFunc(s.timestamps, func(t packetTimestamp) bool { return t.offset <= lastSkippedPicture })
 	frames := s.parseFrames()
 	setFlushTimes(frames)
-	if !interpolateTimes(sortByPresentation(frames)) {
-		return nil
+	firstTimed := interpolateTimes(sortByPresentation(frames))
+	if firstTimed == nil {
+		return nil, 0
 	}
+	convertToPTS := func(seconds float64) int64 { return reference.Microseconds() + int64(math.Round(seconds*1e6)) }
 	for index, current := range frames {
 		end := len(s.data)
 		if index+1 < len(frames) {
@@ -137,11 +156,11 @@ func (s *elementaryStream) listSamples(reference time.Duration) (samples []conta
 		}
 		samples = append(samples, container.Sample{
 			Offset: int64(current.start), Size: int64(end - current.start),
-			PTS: reference.Microseconds() + int64(math.Round(current.seconds*1e6)), Duration: int64(current.durationSeconds * 1e6),
+			PTS: convertToPTS(current.seconds), Duration: int64(current.durationSeconds * 1e6),
 			IsKeyframe: current.hasSequenceHeader && current.pictureType == intraPicture,
 		})
 	}
-	return samples
+	return samples, convertToPTS(firstTimed.seconds)
 }
 
 // setFlushTimes sets frame.flushSeconds. A reference frame is presented when the next one is decoded.
@@ -168,18 +187,22 @@ func sortByPresentation(frames []frame) (presented []*frame) {
 	return presented
 }
 
-// interpolateTimes gives each frame a time, and reports whether any had one.
-func interpolateTimes(presented []*frame) bool {
+// interpolateTimes gives each frame a time, and returns the first that had one, or nil.
+func interpolateTimes(presented []*frame) *frame {
 	first := slices.IndexFunc(presented, func(current *frame) bool { return !math.IsNaN(current.seconds) })
+	if first < 0 {
+		return nil
+	}
 	for index := first - 1; index >= 0; index-- {
 		presented[index].seconds = presented[index+1].seconds - presented[index].durationSeconds
 	}
-	for index := max(first, 0) + 1; index < len(presented); index++ {
+	for index := first + 1; index < len(presented); index++ {
 		if previous, current := presented[index-1], presented[index]; math.IsNaN(current.seconds) {
 			if current.seconds = previous.seconds + previous.durationSeconds; current.flushSeconds > current.seconds+minPauseSeconds {
 				current.seconds = current.flushSeconds
 			}
+			current.seconds = max(current.seconds, current.minSeconds)
 		}
 	}
-	return first >= 0
+	return presented[first]
 }

@@ -45,11 +45,12 @@ func FindVideoExcerpt(
 			return nil, nil, err
 		}
 		selection := container.Selection{Start: timeRange.Start.Microseconds(), End: timeRange.End.Microseconds()}
-		for _, sample := range stream.listSamples(reference) {
+		frames, firstStoredPTS := stream.listSamples(reference)
+		for _, sample := range frames {
 			selection.AddSample(sample)
 		}
 		samples, isAtStart := selection.GetSamples(), offset == 0 || reference < video.Start-media.MaxInterleaveError
-		if len(samples) > 0 && (samples[0].PTS <= selection.Start || isAtStart) {
+		if len(samples) > 0 && (max(samples[0].PTS, firstStoredPTS) <= selection.Start || isAtStart) {
 			data := io.NewSectionReader(bytes.NewReader(stream.data), 0, int64(len(stream.data)))
 			return matroska.NewVideoExcerpt(videoCodecIDs[video.Codec], video, samples), container.NewReader(data), nil
 		} else if isAtStart {
@@ -67,11 +68,13 @@ func readElementaryStream(
 		if packet[3] != streamID {
 			return true
 		}
-		if !math.IsNaN(seconds) {
-			stream.timestamps = append(stream.timestamps,
-				packetTimestamp{offset: len(stream.data), seconds: seconds, delaySeconds: measureReorderDelay(packet)})
+		payloadOffset := len(stream.data)
+		if stream.data = append(stream.data, findPayload(packet)...); !math.IsNaN(seconds) {
+			stream.timestamps = append(stream.timestamps, packetTimestamp{
+				offset: payloadOffset, endOffset: len(stream.data), seconds: seconds, delaySeconds: measureReorderDelay(packet),
+			})
 		}
-		if stream.data = append(stream.data, findPayload(packet)...); seconds > (end - reference).Seconds() {
+		if seconds > (end - reference).Seconds() {
 			laterCount++
 		}
 		return laterCount < 2 // One reference picture can precede the B-pictures of an earlier time.
