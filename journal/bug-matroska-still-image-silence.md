@@ -11,12 +11,9 @@ started at a video cue, stepped back by at most 64 s of cue time, and took "noth
 doubling byte distances until it meets a block of its own track at or before the start, and bisects on that track's timestamps. It goes
 forward until the track's own blocks have passed the end, or up to `Track.EndOffset`, which the probe records from the scan that it already made.
 
-**What remains an inference.** Proof of an audio gap means reading all of it. For a commentary that ends early in a 40 GB film, each job would
-read most of the film. So a search stops after 32 MiB and 60 s of other tracks without a block of its own, but only in a file with cues whose
-audio is neither a minute ahead of the second cue nor a minute behind the cues of the last minute. Any other file is searched without a limit. Audio that is
-interleaved at both ends, and displaced by more than both limits in between, would still be silent. No muxer is known to write that.
+For long gaps, see [displaced audio](bug-matroska-displaced-audio.md).
 
-**Rejected.** Looking for delayed audio after the last cue: ffmpeg writes the last 10 s of video after it. The `DURATION` tag as evidence of a track's end: a muxer that writes to a pipe copies a stale one. Sampling the file for displaced
+**Rejected.** Looking for delayed audio after the last cue: ffmpeg writes the last 10 s of video after it. Sampling the file for displaced
 audio: a run of audio is about 2% of the bytes, so samples miss it.
 
 **Cost.** None where the first or second cue finds the audio: those reads are as before. Otherwise about 2 log2(distance / 256 KiB) small
@@ -24,6 +21,3 @@ reads. The index gains the optional field `EndOffset`; without it, a search for 
 
 **Tests.** TestSparseVideoPlaysAsASequentialDecode (cover, slides, Opus, FLAC, PCM, without cues), TestMatroskaAudioBesideLargeVideo,
 TestStillImageIsFoundWithoutReadingTheAudioAfterIt.
-
-**Unfinished attempt** for displaced audio (`TestDisplacedMatroskaAudioIsNotSilent`). It searches without a limit within the track's `DURATION` tag, and each worker
-caches the ranges that have no block of the track. It was written but never run, so it is not included.

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -32,6 +33,9 @@ const BytesPerProcess = 128 << 20
 
 // warmUpTimeout bounds the short encode that New runs in each resident process.
 const warmUpTimeout = 10 * time.Second
+
+// maxGapCacheCount is the number of title versions that have a matroska.GapCache.
+const maxGapCacheCount = 1024
 
 // Config configures an Encoder.
 type Config struct {
@@ -73,6 +77,8 @@ type Encoder struct {
 	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
 	// remuxedTitles holds the read-only results of decodeTitleData.
 	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], titleData]
+	// matroskaGaps lets only the first job in a gap of a track read all of it.
+	matroskaGaps *otter.Cache[segment.TitleVersion, *matroska.GapCache]
 }
 
 // New fails if ffmpeg is missing or unusable. The caller must Close the result.
@@ -94,6 +100,7 @@ func New(config Config) (*Encoder, error) {
 		copyLimits:     config.CopyLimits,
 		prefersQuality: config.PrefersQuality,
 		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(), remuxedTitles: newRemuxedTitleCache(),
+		matroskaGaps: otter.Must(&otter.Options[segment.TitleVersion, *matroska.GapCache]{MaximumSize: maxGapCacheCount}),
 	}
 	// On a new virtual machine, the page faults of the first encode triple its time.
 	if config.IdleProcessCount > 0 {
@@ -158,6 +165,9 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	}
 	reader.data.startAudit(job)
 	reader.adaptToRunner(e.runner)
+	if index := reader.data.Matroska; index != nil && job.Track.Kind() == segment.KindAudio {
+		index.Gaps, _ = e.matroskaGaps.SetIfAbsent(job.Title.TitleVersion, &matroska.GapCache{})
+	}
 	if video := reader.data.Description.Video; job.Track.Kind() == segment.KindVideo {
 		var release func()
 		job.Threads, release = e.runner.ReserveVideoEncode(job.Threads, video.Width*video.Height)

@@ -50,24 +50,14 @@ func padTransportStream(data []byte, streamID uint16, sizeBytes int) (padded []b
 	return padded
 }
 
-func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
+func TestMatroskaAudioGapPlaysAroundAMissingChunk(t *testing.T) {
 	t.Parallel()
-	var joined []byte
-	// The audio from 100 to 400 s is stored before the video of that time.
-	for _, bounds := range [][]any{{0, 100, 0, 400}, {100, 600, 400, 600}} {
-		part := generateFile(t, "mkv", "-f lavfi -i color=s=480x360:r=1:d=600 -f lavfi -i sine=r=8000:d=600 -vf trim=%d:%d "+
-			"-af atrim=%d:%d -fps_mode vfr -max_interleave_delta 0 -c:v rawvideo -c:a pcm_s16le -live 1", bounds...)
-		if joined != nil {
-			clusterID := []byte("\x1F\x43\xB6\x75")
-			_, part, _ = bytes.Cut(part, clusterID)
-			joined = append(joined, clusterID...)
-		}
-		joined = append(joined, part...)
-	}
-	title := probeTitle(t, generateFile(t, "mkv", "-i %s -c copy -max_interleave_delta 1", writeTemporaryFile(t, "a.mkv", joined)))
-	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 10))), float32(0.05))
-	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
-	expectSymptom(t, peak < 0.01, "segment 195 is silent")
+	sparse := sparseSource{extension: "mkv", options: "-s 448x448 -c:v rawvideo -c:a flac", audioGap: interval{10, 290}}
+	title := probeTitle(t, sparse.generateSource(t))
+	job, offset := title.newJob(firstAudioTrack, 125, 126), title.file.Size()/10
+	job.File = gappedFile{title.file, []source.Range{{Start: offset, End: offset + 1<<20}}}
+	err := title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })
+	expectSymptom(t, isDamage(err), "segment 125 is refused: %v", err)
 }
 
 // A program stream has one timestamp for each packet, so the times of the other frames in it are not stored.

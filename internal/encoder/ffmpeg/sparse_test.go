@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -248,4 +249,50 @@ func TestLateFLVAudioOutlastsTheVideo(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateFile(t, "flv", "-f lavfi -i color=s=64x64:d=24 -itsoffset 17 -f lavfi -i sine=d=23"))
 	require.InDelta(t, 40, title.Manifest.Duration.Seconds(), 0.2)
+}
+
+func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
+	t.Parallel()
+	var joined []byte
+	// The audio from 100 to 400 s is stored before the video of that time.
+	for _, bounds := range [][]any{{0, 100, 0, 400}, {100, 600, 400, 600}} {
+		part := generateFile(t, "mkv", "-f lavfi -i color=s=480x360:r=1:d=600 -f lavfi -i sine=r=8000:d=600 -vf trim=%d:%d "+
+			"-af atrim=%d:%d -fps_mode vfr -max_interleave_delta 0 -c:v rawvideo -c:a pcm_s16le -live 1", bounds...)
+		if joined != nil {
+			clusterID := []byte("\x1F\x43\xB6\x75")
+			_, part, _ = bytes.Cut(part, clusterID)
+			joined = append(joined, clusterID...)
+		}
+		joined = append(joined, part...)
+	}
+	title := probeTitle(t, generateFile(t, "mkv", "-i %s -c copy -max_interleave_delta 1", writeTemporaryFile(t, "a.mkv", joined)))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 10))), float32(0.05))
+	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
+	require.Greater(t, peak, float32(0.05))
+}
+
+func TestMatroskaAudioGapIsReadOnce(t *testing.T) {
+	t.Parallel()
+	source := sparseSource{extension: "mkv", options: "-s 448x448 -c:v rawvideo -c:a flac", audioGap: interval{10, 290}}
+	title := probeTitle(t, source.generateSource(t))
+	source.checkTone(t, title, 75)
+	title.file.readBytes.Store(0)
+	source.checkTone(t, title, 76)
+	require.Less(t, title.file.readBytes.Load(), title.file.Size()/3)
+	for _, index := range []uint32{4, 6, 143, 146} {
+		source.checkTone(t, title, index)
+	}
+}
+
+func TestShortMatroskaAudioNeedsNoFullRead(t *testing.T) {
+	t.Parallel()
+	for startSeconds, indexes := range map[int][]uint32{0: {4, 6, 290}, 581: {100, 289, 290}} {
+		title := probeTitle(t, generateFile(t, "mkv",
+			"-f lavfi -i color=s=480x360:r=1:d=600 -itsoffset %d -f lavfi -i sine=d=9 -c:v rawvideo -c:a flac", startSeconds))
+		for _, index := range indexes {
+			title.file.readBytes.Store(0)
+			title.encodeWithInit(t, firstAudioTrack, index)
+			require.Less(t, title.file.readBytes.Load(), int64(80<<20), "segment %d", index) // 32 MiB on each side
+		}
+	}
 }

@@ -24,6 +24,8 @@ type Index struct {
 	HasVFWPresentationTimes bool `json:",omitempty"`
 	// Tracks is keyed by ffmpeg's stream index.
 	Tracks map[int]Track
+	// Gaps, if set, is shared by the jobs of the title version.
+	Gaps *GapCache `json:"-"`
 }
 
 // Track describes one track.

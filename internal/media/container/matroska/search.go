@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -13,9 +12,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
-
-// maxAudioGapBytes is how much of an audio gap is read on each side of a time range, if the file is interleaved.
-const maxAudioGapBytes = 32 << 20
 
 // trackSearch finds the video or audio blocks of one time range.
 //
@@ -29,6 +25,8 @@ type trackSearch struct {
 	timeRange media.TimeRange
 	// hasOutlier is container.Excerpt.HasOutlier.
 	hasOutlier bool
+	// taggedDuration caches the result of readTaggedDuration.
+	taggedDuration *time.Duration
 }
 
 func (s *trackSearch) getTrack() Track { return s.index.Tracks[s.timeRange.Stream.Index] }
@@ -109,15 +107,39 @@ func (s *trackSearch) findSamplesNearCluster() ([]container.Sample, error) {
 	}
 }
 
-// scanTrack is scanBlocks up to the last block of the track. It corrects the keyframe flags of audio.
+// scanTrack is scanBlocks up to the last block of the track, without known gaps. It corrects the keyframe flags of audio.
 func (s *trackSearch) scanTrack(offset int64, visit func(isOwn bool, sample container.Sample) bool) error {
 	track := s.getTrack()
 	end := cmp.Or(track.EndOffset, math.MaxInt64)
-	return scanBlocks(s.reader, offset, func(trackNumber int64, sample container.Sample) bool {
-		// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.
-		sample.IsKeyframe = sample.IsKeyframe || s.timeRange.Kind != segment.KindVideo && s.timeRange.Stream.Codec != "truehd"
-		return sample.Offset < end && visit(trackNumber == track.Number, sample)
-	})
+	gapStart, gapEnd, skippedEnd := offset, offset, offset
+	defer func() { s.index.Gaps.addGap(track.Number, gapStart, gapEnd) }()
+	for {
+		isSkipping := false
+		err := scanBlocks(s.reader, offset, func(trackNumber int64, sample container.Sample) bool {
+			if sample.Offset < skippedEnd {
+				return true
+			}
+			if gapEnd = sample.Offset; trackNumber == track.Number {
+				s.index.Gaps.addGap(track.Number, gapStart, gapEnd)
+				gapStart = sample.Offset + sample.Size
+			} else if knownEnd := s.index.Gaps.findGapEnd(track.Number, sample.Offset); knownEnd > sample.Offset+2*searchBytes {
+				skippedEnd, isSkipping = knownEnd, true
+			}
+			// Not all muxers flag audio blocks, and only TrueHD cannot start at any of them.
+			sample.IsKeyframe = sample.IsKeyframe || s.timeRange.Kind != segment.KindVideo && s.timeRange.Stream.Codec != "truehd"
+			continues := sample.Offset < end && visit(trackNumber == track.Number, sample)
+			isSkipping = isSkipping && continues
+			return continues && !isSkipping
+		})
+		if err != nil || !isSkipping {
+			return err
+		}
+		cluster, err := s.index.findClusterBefore(s.reader, skippedEnd, 0)
+		if err != nil {
+			return err
+		}
+		offset = cluster.Offset
+	}
 }
 
 // selectSamples runs a container.Selection from the cluster at offset on.
@@ -128,7 +150,7 @@ func (s *trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
 	var gapErr error
 	err := s.scanTrack(offset, func(isOwn bool, sample container.Sample) bool {
 		if isOwn {
-			gap.ownOffset = sample.Offset
+			gap.ownOffset, gap.ownTicks = sample.Offset, sample.PTS
 			return repair.AddSample(sample)
 		}
 		var isLong bool
@@ -183,54 +205,4 @@ func (s *trackSearch) findKeyframe(offset, endOffset int64) (keyframe *container
 		return keyframe == nil && sample.Offset < endOffset
 	})
 	return keyframe, err
-}
-
-// audioGap bounds a search through bytes that hold no block of an audio track, which can be most of a film.
-type audioGap struct {
-	search *trackSearch
-	// ownOffset is where the search has last met the track, or where it began.
-	ownOffset int64
-	// isUnbounded means that the file is known not to be interleaved.
-	isUnbounded bool
-}
-
-// isLong reports whether the search ends at offset, where the other tracks are distanceTicks beyond the time range.
-func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
-	if g.search.timeRange.Kind != segment.KindAudio || g.isUnbounded ||
-		max(offset-g.ownOffset, g.ownOffset-offset) < maxAudioGapBytes ||
-		distanceTicks < g.search.index.Timescale.ConvertToTicks(media.MaxInterleaveError) {
-		return false, nil
-	}
-	isInterleaved, err := g.search.isInterleaved()
-	g.isUnbounded = !isInterleaved
-	return isInterleaved, err
-}
-
-// isInterleaved reports whether the file has cues, and the track is not far ahead of the first ones or far behind the last ones.
-func (s *trackSearch) isInterleaved() (isInterleaved bool, err error) {
-	if s.index.CuePage == nil {
-		return false, nil
-	}
-	page, err := s.loadPage(*s.index.CuePage)
-	if err != nil {
-		return false, err
-	}
-	cues := slices.Collect(container.DecodeSamples(page))
-	second, last := cues[min(1, len(cues)-1)], cues[len(cues)-1]
-	maxDistance := s.index.Timescale.ConvertToTicks(media.MaxInterleaveError)
-	isInterleaved = true
-	err = s.scanTrack(s.index.FirstCluster, func(isOwn bool, sample container.Sample) bool {
-		isInterleaved = !isOwn || sample.PTS < second.PTS+maxDistance
-		return isInterleaved && sample.Offset < second.Offset
-	})
-	if err != nil || !isInterleaved {
-		return false, err
-	}
-	// A muxer holds back the last seconds of the video, so a delayed track precedes them.
-	offset, err := s.index.findCluster(s.reader, s.loadPage, last.PTS-maxDistance)
-	if err != nil {
-		return false, err
-	}
-	keyframe, err := s.findKeyframe(offset, math.MaxInt64)
-	return err == nil && (keyframe == nil || keyframe.PTS > last.PTS-2*maxDistance), err
 }
