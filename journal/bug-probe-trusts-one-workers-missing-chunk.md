@@ -6,13 +6,14 @@
 
 **Cause.** A probe around a missing chunk succeeds, so no second worker confirmed the damage. The first job on another worker superseded the version.
 
-**Fix.** If another worker takes claims, the first claim of a probe has `NeedsCompleteProbe`, and fails at a missing or damaged chunk. The retry publishes
+**Fix.** If another worker takes claims, the first claim of a probe has `NeedsCompleteProbe`, and is cancelled at its first read of a missing or damaged chunk. The retry publishes
 whatever it can read. Its success does not count against the first worker.
 
-**Cost.** A damaged title is probed twice: one that started in about 2 s takes 3.4-3.7 s on two idle workers.
-After 2 s without a slot on another worker, the first one can take the retry.
-A hedge counts as the retry: while it had the flag too, a tester (a model) measured a start of 5.3 s instead of 1.9 s. So a hedge that lacks a chunk
-and overtakes the first claim still publishes an incomplete probe.
+A hedge has the flag too, until another worker has failed, and so has the probe that a gateway starts without a claim during an overload. While a hedge counted as the retry,
+a faulty worker could overtake a healthy one whose read took 6 s: 1 of 16 intact titles got 410.
 
-**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestTheHedgeOfAProbeMayBeIncomplete`.
-`damaged_title_starts_late` in e2e/knownbugs shows the late start.
+**Cost.** A damaged title starts after 2.3-2.4 s on two idle workers, against 2.0 s on one. It took 3.7-3.9 s while the first probe ran to its end.
+If a probe is hedged before it reaches the damage, the retry also waits for the hedge.
+After 2 s without a slot on another worker, the first one can take the retry.
+
+**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestProbeWithoutAClaimStopsAtAMissingChunk`.

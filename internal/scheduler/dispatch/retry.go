@@ -47,6 +47,13 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	return true
 }
 
+// needsCompleteProbe reports whether another worker must confirm an unreadable chunk that holder finds.
+func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
+	failed := first.track.ensurePending(first.index).failure
+	isUnconfirmed := failed == nil || first.isHedge && slices.Equal(failed.workers, []*worker{holder})
+	return isUnconfirmed && t.pool.findTargetExcept(holder) != nil
+}
+
 // findTargetExcept returns the best other worker that takes claims, or nil.
 func (p *workerPool) findTargetExcept(excluded ...*worker) (target *worker) {
 	// Its ancestors in the heap are all excluded, which bounds its depth.

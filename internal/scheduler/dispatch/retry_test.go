@@ -114,17 +114,23 @@ func TestAnIncompleteProbeNeedsASecondWorker(t *testing.T) {
 	}
 }
 
-func TestTheHedgeOfAProbeMayBeIncomplete(t *testing.T) {
+func TestAnIncompleteHedgeOfAProbeNeedsASecondWorker(t *testing.T) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, claim.IdleSlack)
 	h.reportSlots(2, -time.Minute)
-	require.True(t, h.stateDemand(1, demand.Demand{
+	claims := h.stateDemand(1, demand.Demand{
 		Title: newTitle("a"), Tracks: []segment.Track{segment.TrackManifest},
 		Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
-	})[0].NeedsCompleteProbe)
-	hedges := h.advanceTime(3*time.Second, func() []claim.Claim {
-		return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...)
 	})
-	require.NotEmpty(t, hedges)
-	require.False(t, hedges[0].NeedsCompleteProbe)
+	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...) }
+	claims = append(claims, h.advanceTime(3*time.Second, reportSlots)...)
+	require.Len(t, claims, 2)
+	for _, held := range claims {
+		require.True(t, held.NeedsCompleteProbe)
+		h.sendReport(h.holders[held.ID], claim.Report{Outcomes: []claim.Outcome{{
+			ID: held.ID, Key: getFirstKey(held), Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
+		}}})
+	}
+	require.False(t, h.advanceTime(time.Second/2, reportSlots)[0].NeedsCompleteProbe)
+	require.Empty(t, h.failures)
 }

@@ -45,8 +45,7 @@ func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Cla
 		holder.inputBoundCount++
 		t.pool.rankWorker(holder)
 	}
-	planned.NeedsCompleteProbe = planned.Track == segment.TrackManifest && !first.isHedge &&
-		first.track.ensurePending(first.index).failure == nil && t.pool.findTargetExcept(holder) != nil
+	planned.NeedsCompleteProbe = planned.Track == segment.TrackManifest && t.needsCompleteProbe(holder, first)
 	planned.ID = t.allocateClaimIDs(1 + len(planned.NextParts))
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)

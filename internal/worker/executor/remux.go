@@ -85,14 +85,14 @@ func (e *Executor) buildCopiedSegment(ctx context.Context, job encoder.Job, shou
 	return built, err
 }
 
-// Probe makes the manifest of title ready without a claim.
+// Probe makes the manifest of title ready without a claim. It leaves a title with an unreadable chunk to the claims.
 func (e *Executor) Probe(ctx context.Context, title segment.TitleRef) error {
 	if _, err := e.config.Store.Get(ctx, title.Key(segment.TrackManifest, 0)); !errors.Is(err, model.ErrNotFound) {
 		return err
 	}
 	published := make(chan error, 1)
 	err := e.Execute(ctx, Task{
-		Title: title, Track: segment.TrackManifest, Segments: segment.Range{End: 1},
+		Title: title, Track: segment.TrackManifest, Segments: segment.Range{End: 1}, NeedsCompleteProbe: true,
 		OnEncoded: func(uint32, []byte) {}, OnPublished: func(_ uint32, err error) { published <- err },
 	})
 	if err != nil {

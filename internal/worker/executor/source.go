@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
@@ -55,7 +54,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	if err := cmp.Or(err, probeErr); err != nil {
 		return err
 	} else if probe.IsIncomplete && task.NeedsCompleteProbe {
-		return problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)
+		return errIncompleteProbe
 	}
 	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks, probe.Manifest.IsProvisional = index, endChunks, isProvisional
 	if onPublished := task.OnPublished; probe.NeedsAudit {
@@ -71,6 +70,9 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
 	return e.probeWithOrigin(ctx, task, name, func(file source.File) (encoder.Probe, error) {
+		if task.NeedsCompleteProbe {
+			return e.probeUntilDamage(ctx, task.Title, file)
+		}
 		return e.probeFile(ctx, task.Title, file)
 	})
 }
