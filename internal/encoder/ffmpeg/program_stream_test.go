@@ -19,7 +19,8 @@ func TestProgramStreamPacketThatStartsWithinFrameHeadersKeepsItsTimestamp(t *tes
 
 func TestSeekInVariableRateProgramStreamShowsTheFramesOfASequentialRead(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, signal{extension: "mpg", options: "-threads 1 -c:a mp2", videoFilter: "select='mod(n,9)'"}.generateSource(t))
+	data := signal{extension: "mpg", options: "-threads 1 -c:a mp2", videoFilter: "select='mod(n,9)'"}.generateSource(t)
+	title := probeTitle(t, data)
 	require.Equal(t, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 4)),
 		decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
 }

@@ -118,11 +118,10 @@ func ReadTables(reader *container.Reader) (*Tables, error) {
 func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables, error) {
 	tables := Tables{fileSize: reader.Size(), outliers: outliers}
 	for offset, fragmentOffset := int64(0), int64(0); ; {
-		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
+		boxType, headerSize, size, err := readBoxHeader(reader, offset, fragmentOffset > 0)
 		if err != nil {
 			return nil, err
 		}
-		boxType, headerSize, size := parseBoxHeader(header, reader.Size()-offset)
 		followsFragment := boxType == "" && offset < reader.Size() && fragmentOffset > 0
 		if !followsFragment && (boxType == "" || offset == 0 && !slices.Contains(firstBoxTypes, boxType)) {
 			break

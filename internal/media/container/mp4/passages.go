@@ -47,16 +47,50 @@ func (t *Tables) separateLaterFile() {
 // findFileAfterTruncation returns the offset of a file that starts within the fragment at fragmentOffset,
 // after which invalidOffset has no box. Without one, it returns the size of the source.
 func (t *Tables) findFileAfterTruncation(reader *container.Reader, fragmentOffset, invalidOffset int64) (int64, error) {
-	const contextBytes = 256
 	end := min(invalidOffset+container.MaxScannedBytes, reader.Size())
-	offset, err := reader.FindSignature(fragmentOffset+wordBytes, end, []byte("ftyp"), contextBytes, func(data []byte) bool {
-		return bytes.Contains(data, []byte("moov")) || bytes.Contains(data, []byte("mdat"))
-	})
-	if offset == end || err != nil {
-		return reader.Size(), err
+	offset, err := findFileType(reader, fragmentOffset+wordBytes, end)
+	if err != nil {
+		return 0, err
+	} else if offset == end {
+		return reader.Size(), t.hideIncompleteBox(reader, fragmentOffset, reader.Size())
 	}
 	t.truncationOffset = offset - wordBytes
-	return t.truncationOffset, nil
+	return t.truncationOffset, t.hideIncompleteBox(reader, fragmentOffset, t.truncationOffset)
+}
+
+// findFileType returns the offset of the type of the first ftyp box in [start, end), or end.
+func findFileType(reader *container.Reader, start, end int64) (int64, error) {
+	const contextBytes = 256
+	return reader.FindSignature(start, end, []byte("ftyp"), contextBytes, func(data []byte) bool {
+		return bytes.Contains(data, []byte("moov")) || bytes.Contains(data, []byte("mdat"))
+	})
+}
+
+// readBoxHeader is parseBoxHeader for a top-level box. After a fragment, a box within which another file starts is invalid.
+func readBoxHeader(reader *container.Reader, offset int64, hasFragment bool) (boxType string, headerSize, size int64, _ error) {
+	header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
+	if err != nil {
+		return "", 0, 0, err
+	}
+	boxType, headerSize, size = parseBoxHeader(header, reader.Size()-offset)
+	if hasFragment && boxType != "" && boxType != "mdat" && boxType != "ftyp" {
+		if isIncomplete, err := containsFileStart(reader, offset, size); isIncomplete || err != nil {
+			return "", 0, 0, err
+		}
+	}
+	return boxType, headerSize, size, nil
+}
+
+// containsFileStart reports whether another file starts within the box of size bytes at offset.
+func containsFileStart(reader *container.Reader, offset, size int64) (bool, error) {
+	const maxSearchBytes = 64 << 10
+	reader.PlanReads()
+	data, err := reader.ReadRange(offset, min(size, maxSearchBytes))
+	if err != nil || !bytes.Contains(data, []byte("ftyp")) {
+		return false, err
+	}
+	typeOffset, err := findFileType(reader, offset, offset+size)
+	return typeOffset < offset+size, err
 }
 
 // ListPassages returns the files that were joined in the source, or nil.

@@ -1,8 +1,11 @@
 package mp4
 
 import (
+	"bytes"
 	"io"
 	"math"
+
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 // Patch replaces the bytes of a source at Offset. Its JSON form is stored.
@@ -42,4 +45,28 @@ func (t *Tables) closeOpenEdits(payloadOffset int64) {
 		copy(edits[position:], patch.Data)
 		t.Patches, builder.edits = append(t.Patches, patch), parseEditList(edits)
 	}
+}
+
+// hideIncompleteBox takes the last fragment of a recording that was interrupted at endOffset.
+// ffmpeg would reject the whole file for an incomplete moof or sidx box.
+func (t *Tables) hideIncompleteBox(reader *container.Reader, offset, endOffset int64) error {
+	for endOffset-offset >= boxHeaderBytes {
+		header, err := reader.ReadAtMost(offset, maxBoxHeaderBytes)
+		if err != nil {
+			return err
+		} else if _, _, size := parseBoxHeader(header, endOffset-offset); size > 0 {
+			offset += size
+			continue
+		}
+		boxType := string(header[wordBytes:boxHeaderBytes])
+		if boxType != "moof" && boxType != "sidx" || endOffset-offset > maxPreloadedMovieBytes {
+			return nil
+		}
+		rest, err := reader.ReadRange(offset, endOffset-offset)
+		if err == nil && !bytes.Contains(rest, []byte("mdat")) { // Otherwise only the size of the box is damaged.
+			t.Patches = append(t.Patches, Patch{Offset: offset, Data: append(buildWords(endOffset-offset), "free"...)})
+		}
+		return err
+	}
+	return nil
 }
