@@ -8,7 +8,7 @@
 
 **Fix.** `avi.RepairIndex` rebuilds those entries of the `idx1` chunk from the chunk headers, and accepts them only if they lead to the next intact entry.
 The manifest stores them as patches. If that fails, or over 80 KiB are damaged, a patch hides the index, so that jobs count the chunks.
-The review supersedes a version without the patches. The OpenDML indexes of files over 1 GiB are not repaired.
+The review supersedes a version without the patches. For files over 1 GiB, see bug-opendml-index-with-zeros.md.
 
 **Cost.** The probe reads `idx1` once more, 16 bytes for each packet, and the chunks of the lost entries. Their keyframe flags are lost, so a seek there starts before them.
 

@@ -4,9 +4,11 @@ package avi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mp4"
@@ -57,9 +59,21 @@ type index struct {
 	entries []byte
 }
 
-// RepairIndex returns patches that rebuild the overwritten entries of the idx1 chunk or, if that fails, hide the chunk.
-// It returns container.ErrUnsupported for other formats, and for a file without that chunk.
-func RepairIndex(reader *container.Reader) (patches []mp4.Patch, _ error) {
+// RepairIndex returns patches for all indexes of a file. It returns container.ErrUnsupported for other formats.
+func RepairIndex(reader *container.Reader) ([]mp4.Patch, error) {
+	if file, err := readChunk(reader, 0); file.id != "AVI " {
+		return nil, cmp.Or(err, container.ErrUnsupported)
+	}
+	patches, err := repairFirstIndex(reader)
+	if err != nil && !errors.Is(err, container.ErrUnsupported) {
+		return nil, err
+	}
+	others, err := repairStandardIndexes(reader)
+	return append(patches, others...), err
+}
+
+// repairFirstIndex returns patches that rebuild the overwritten entries of the idx1 chunk or, if that fails, hide the chunk.
+func repairFirstIndex(reader *container.Reader) (patches []mp4.Patch, _ error) {
 	table, err := readIndex(reader)
 	if err != nil {
 		return nil, err
@@ -88,9 +102,9 @@ func RepairIndex(reader *container.Reader) (patches []mp4.Patch, _ error) {
 }
 
 func readIndex(reader *container.Reader) (*index, error) {
-	file, err := readChunk(reader, 0)
+	var err error
 	table, offset := &index{reader: reader}, int64(listHeaderBytes)
-	for count := 0; err == nil && file.id == "AVI " && count < maxTopLevelChunkCount; count++ {
+	for count := 0; err == nil && count < maxTopLevelChunkCount; count++ {
 		if table.chunk, err = readChunk(reader, offset); table.id == "movi" {
 			table.movie = table.chunk
 		} else if table.id == "idx1" {
@@ -145,9 +159,9 @@ func (i *index) rebuildEntries(start, end int) (entries []byte, _ error) {
 	return entries, nil
 }
 
-// findNextOffset returns the offset of the header after that of current, which for a record list is its first child.
+// findNextOffset returns the offset of the header after that of current, which for a list is its first child.
 func findNextOffset(current chunk) int64 {
-	if current.id == "rec " {
+	if slices.Contains([]string{"AVI ", "AVIX", "hdrl", "strl", "movi", "rec "}, current.id) {
 		return current.offset + listHeaderBytes
 	}
 	return current.getEnd()
