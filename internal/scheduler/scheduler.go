@@ -36,12 +36,15 @@ const (
 	defaultGCPercent = 400
 	// maxStoreOutageTicks is the time without the store after which the scheduler refuses demand.
 	maxStoreOutageTicks = int(300 * time.Millisecond / claim.TickInterval)
+	// maxWatchOutageTicks is the same for the store's events. It exceeds a move of the watch to another node.
+	maxWatchOutageTicks = int(1500 * time.Millisecond / claim.TickInterval)
 )
 
 // Watcher is the part of storeclient.Watcher that the scheduler uses.
 type Watcher interface {
 	Subscribe(title segment.TitleVersion)
 	Unsubscribe(title segment.TitleVersion)
+	IsCurrent() bool
 	Close()
 }
 
@@ -91,10 +94,10 @@ type server struct {
 	// unflushedGateways lists the gateways that have unsent session states.
 	unflushedGateways []*gateway
 	// connectionCount numbers the streams of gateways and workers.
-	connectionCount  uint64
-	isDraining       bool
-	storeErr         error
-	storeOutageTicks int
+	connectionCount                    uint64
+	isDraining                         bool
+	storeErr                           error
+	storeOutageTicks, watchOutageTicks int
 }
 
 // Run serves one scheduler until ctx is done, and then hands its demand over to the others.
@@ -189,7 +192,11 @@ func readLocked[Value any](s *server, read func() Value) Value {
 
 func (s *server) tick() {
 	backpressure, capacity, storeErr := s.store.GetBackpressure(), s.store.GetPublishCapacity(), s.store.CheckReadiness()
+	isWatchCurrent := s.IsCurrent()
 	s.update(func(now time.Duration) {
+		if s.watchOutageTicks++; isWatchCurrent {
+			s.watchOutageTicks = 0
+		}
 		s.storeOutageTicks++
 		if s.storeErr = storeErr; storeErr == nil {
 			s.storeOutageTicks = 0
@@ -211,6 +218,8 @@ func (s *server) checkAcceptanceLocked() error {
 		return errors.New("no worker takes claims")
 	case s.storeOutageTicks > maxStoreOutageTicks:
 		return fmt.Errorf("the store is not ready: %w", s.storeErr)
+	case s.watchOutageTicks > maxWatchOutageTicks:
+		return errors.New("no store node sends its events")
 	}
 	return nil
 }

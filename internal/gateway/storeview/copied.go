@@ -4,11 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
 )
+
+// readinessCheckInterval is also the time that a response has after the ready event of its own commit.
+const readinessCheckInterval = 500 * time.Millisecond
+
+var errBecameReady = errors.New("another call has made the segment ready")
 
 // RemuxFunc has a worker build one copied segment. isCommitted reports that this call made exactly those bytes ready.
 type RemuxFunc func(ctx context.Context, shouldPublish bool) (built storeclient.Object, isCommitted bool, err error)
@@ -28,10 +35,28 @@ func (t *Title) FetchCopied(ctx context.Context, key segment.Key, remux RemuxFun
 	})
 }
 
+// remuxUntilReady abandons the remux, with an empty result, once key is ready. No worker may be reachable.
+func (t *Title) remuxUntilReady(ctx context.Context, key segment.Key, remux RemuxFunc) (storeclient.Object, bool, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wasReady := false; wait.Sleep(ctx, readinessCheckInterval) == nil; wasReady = t.IsReady(key.Track, key.Index) {
+			if wasReady {
+				cancel(errBecameReady)
+			}
+		}
+	}()
+	built, isCommitted, err := remux(ctx, true)
+	if err != nil && errors.Is(context.Cause(ctx), errBecameReady) {
+		return storeclient.Object{}, false, nil
+	}
+	return built, isCommitted, err
+}
+
 func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (built storeclient.Object, err error) {
 	if !t.IsReady(key.Track, key.Index) {
 		var isCommitted bool
-		if built, isCommitted, err = remux(ctx, true); isCommitted || errors.Is(err, context.Canceled) {
+		if built, isCommitted, err = t.remuxUntilReady(ctx, key, remux); isCommitted || errors.Is(err, context.Canceled) {
 			return built, err
 		}
 	}

@@ -43,6 +43,9 @@ func (s *Store) Subscribe(title segment.TitleVersion) {
 // Unsubscribe implements scheduler.Watcher. A scheduler ignores the events of titles that it has dropped.
 func (s *Store) Unsubscribe(segment.TitleVersion) {}
 
+// IsCurrent implements scheduler.Watcher.
+func (*Store) IsCurrent() bool { return true }
+
 // Close implements scheduler.Watcher.
 func (s *Store) Close() { s.setHandler(nil) }
 
