@@ -8,9 +8,12 @@ Within a second, node 4 quarantined its Raft log as damaged. With five logs lost
 **Cause.** A start read only the entries that it replayed. The first read of the others came when the empty nodes copied them.
 
 **Fix.** With three or more nodes, a start reads the whole log, so the node replaces a damaged one before it is healthy. The soak was not repeated.
-Bits that flip while a node runs are still found only by a read, a compaction or the next start, because a scrub does not read the log.
-That stays open, as `scrub_skips_raft_log` in e2e/knownbugs. No fix for it has been tried.
+Each scrub also verifies the tables and the manifest of the log and of the index, and flushes the log, which replaces its write-ahead file.
+It opens the files itself, because pebble's block cache hides damage. With fewer than three nodes, it logs the damage and keeps the files.
 
-**Cost.** Each start reads the log, which normally holds at most 128 MiB.
+**Fault of the first fix,** found by a review (by a model): EIO in an obsolete table of the log prevented the start. Two consecutive EIOs now count as damage.
 
-**Test.** `TestStartFindsADamagedEntryThatItDoesNotReplay`.
+**Cost.** Each start reads the log, which normally holds at most 128 MiB. Each scrub reads the log and the index once more, within its rate limit.
+
+**Tests.** `TestStartFindsADamagedEntryThatItDoesNotReplay`, `TestScrubReplacesADamagedDatabaseOfARunningNode`, `TestScrubFindsNoDamageDuringCompactions`
+and `TestStartReplacesALogWithAnUnreadableTable`.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"time"
 
@@ -24,7 +25,8 @@ func (s *server) runScrubs(ctx context.Context) {
 		if delay = stateRefreshInterval; s.GetState().Repair.ScannedRatio < 1 {
 			continue
 		}
-		if err := s.repairer.ScrubShards(ctx, cursorPath, s.config.ScrubBytesPerSecond); err == nil {
+		metadataErr := s.repairer.ScrubMetadata(ctx, s.config.ScrubBytesPerSecond)
+		if err := errors.Join(metadataErr, s.repairer.ScrubShards(ctx, cursorPath, s.config.ScrubBytesPerSecond)); err == nil {
 			s.metrics.completedScrubs.Inc()
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the scrub failed", "error", err)

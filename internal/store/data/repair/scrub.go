@@ -57,6 +57,12 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 	return nil
 }
 
+// ScrubMetadata reads the files of this node's Raft log and index once, at bytesPerSecond.
+func (r *Repairer) ScrubMetadata(ctx context.Context, bytesPerSecond int) error {
+	limiter := newByteLimiter(bytesPerSecond)
+	return r.Consensus.Scrub(ctx, func(byteCount int) error { return waitForBytes(ctx, limiter, byteCount) })
+}
+
 func newByteLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/10, minChargedBytes))
 }

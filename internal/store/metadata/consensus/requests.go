@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
@@ -110,6 +111,15 @@ func (n *Node) ListUnappliedCommands(ctx context.Context) ([]index.Command, erro
 		respond(listing{commands, err})
 	})
 	return response.commands, errors.Join(response.err, err)
+}
+
+// Scrub calls storage.Storage.Scrub. The node then replaces a damaged database from its peers.
+func (n *Node) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
+	log, err := callReplica(ctx, n, func(r *replica.Replica, respond func(*raftlog.Log)) { respond(r.Storage.Log) })
+	if err != nil {
+		return err
+	}
+	return n.storage.Scrub(log, throttle)
 }
 
 // ReplaceSlowLeader calls replica.Replica.ReplaceSlowLeader. It does not wait for the result.

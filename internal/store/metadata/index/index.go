@@ -118,6 +118,13 @@ func (x *Index) GetState() *model.State { return x.state.Load() }
 // Flush makes everything applied so far durable.
 func (x *Index) Flush() error { return x.useDatabase((*pebble.DB).Flush) }
 
+// CheckFiles calls database.Scrubber.CheckFiles.
+func (x *Index) CheckFiles(throttle func(byteCount int) error) error {
+	return database.Scrubber{
+		Config: x.config.Join(currentDirectory), Comparer: titleComparer, UseDatabase: x.useDatabase, Throttle: throttle,
+	}.CheckFiles()
+}
+
 // Discard quarantines the damaged database and continues with an empty one.
 // Reads return ErrUnavailable until it has caught up with the discarded one.
 func (x *Index) Discard(cause error) error {

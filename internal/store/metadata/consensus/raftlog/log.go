@@ -36,6 +36,9 @@ type Log struct {
 	// endMarker is nil unless EnableEndMarker was called.
 	endMarker vfs.File
 
+	closeMutex sync.Mutex
+	isClosed   bool
+
 	mutex    sync.Mutex
 	metadata Metadata
 	// tail caches the newest entries. It is empty or ends at metadata.Last.
@@ -62,23 +65,33 @@ func Open(config database.Config) (*Log, error) {
 	return &Log{config: config, db: db, metadata: metadata}, nil
 }
 
-// CheckTables reads all tables of the log. The error wraps database.ErrDamaged if one is corrupt.
-func (l *Log) CheckTables() error {
-	iterator, err := l.db.NewIter(nil)
-	if err != nil {
+// CheckFiles calls database.Scrubber.CheckFiles. Like Flush, it is safe during and after Close.
+func (l *Log) CheckFiles(throttle func(byteCount int) error) error {
+	return database.Scrubber{Config: l.config, UseDatabase: l.useDatabase, Throttle: throttle}.CheckFiles()
+}
+
+// Flush starts to write the entries in memory to a table, which replaces a write-ahead log that may be damaged.
+func (l *Log) Flush() error {
+	return l.useDatabase(func(db *pebble.DB) error {
+		_, err := db.AsyncFlush()
 		return err
+	})
+}
+
+func (l *Log) useDatabase(use func(*pebble.DB) error) error {
+	l.closeMutex.Lock()
+	defer l.closeMutex.Unlock()
+	if l.isClosed {
+		return pebble.ErrClosed
 	}
-	for isValid := iterator.First(); isValid; {
-		isValid = iterator.Next()
-	}
-	if err = iterator.Close(); pebble.IsCorruptionError(err) {
-		return l.config.DescribeDamage(err)
-	}
-	return err
+	return use(l.db)
 }
 
 // Close closes the log.
 func (l *Log) Close() error {
+	l.closeMutex.Lock()
+	defer l.closeMutex.Unlock()
+	l.isClosed = true
 	if l.endMarker != nil {
 		_ = l.endMarker.Close() // See writeEndMarker.
 	}

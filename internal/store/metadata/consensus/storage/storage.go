@@ -90,7 +90,8 @@ func (s *Storage) openLog() (err error) {
 	if s.Log, err = raftlog.Open(s.configureLog()); err == nil && s.config.IsOnlyNode {
 		err = s.Log.EnableEndMarker()
 	} else if err == nil && s.config.CanDiscardLog {
-		err = s.Log.CheckTables() // Otherwise the first read could be that of a peer which has lost its own log.
+		// Otherwise the first read could be that of a peer which has lost its own log.
+		err = s.Log.CheckFiles(func(int) error { return nil })
 	}
 	if errors.Is(err, database.ErrDamaged) {
 		return s.discardLog(err)
@@ -145,6 +146,19 @@ func (s *Storage) AlignUpdate(update *raftlog.Update) {
 	}
 	update.HardState.Term = max(update.HardState.Term, applied.Term)
 	update.HardState.Commit = max(update.HardState.Commit, applied.Index)
+}
+
+// Scrub checks the files of the index and of log, a past or present value of Log. It may run concurrently with Repair.
+// CheckDamage then returns the damage, unless no peer could replace the files.
+func (s *Storage) Scrub(log *raftlog.Log, throttle func(byteCount int) error) error {
+	recordDamage := func(damage *atomic.Pointer[error], err error) error {
+		if s.config.CanDiscardLog && errors.Is(err, database.ErrDamaged) {
+			damage.Store(&err)
+		}
+		return err
+	}
+	return errors.Join(log.Flush(), recordDamage(&s.logDamage, log.CheckFiles(throttle)),
+		recordDamage(&s.indexDamage, s.Index.CheckFiles(throttle)))
 }
 
 // CheckDamage returns the corruption that was found since Open or Repair, or nil.
