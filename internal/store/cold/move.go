@@ -130,7 +130,18 @@ func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, 
 // so a node whose upload has failed tries again. Two owners of one title only waste an upload.
 func (t *Tier) ownsTitle(title segment.TitleVersion, nodes model.NodeSet) bool {
 	owners := nodes&t.Pool.GetView().Writable | model.NewNodeSet(t.ID)
-	return placement.RotateByKey(owners.ListIDs(), segment.Key{Title: title})[0] == t.ID
+	return selectOwner(title, t.index.GetState().GetMemberSet(), owners) == t.ID
+}
+
+// selectOwner returns one of candidates, or 0 if none is among members. Its order does not depend on
+// candidates, so the first live member owns the title even if the nodes reach different peers.
+func selectOwner(title segment.TitleVersion, members, candidates model.NodeSet) model.NodeID {
+	for _, id := range placement.RotateByKey(members.ListIDs(), segment.Key{Title: title}) {
+		if candidates.Contains(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 func (t *Tier) listEntriesToMove(planned candidate) (entries []model.Entry, err error) {

@@ -21,10 +21,13 @@ func (t *Tier) GetState() *storepb.ColdTierState {
 	if t.Location == "" && replicated.IsEmpty() {
 		return nil
 	}
+	// A move or a deletion needs the confirmation of a majority.
+	reachesMajority := t.Pool.GetView().Reachable.HasMajorityOf(t.index.GetState().GetMemberSet())
 	return &storepb.ColdTierState{
 		IsReachable: t.isReachable(), ExpectsMarker: t.expectsMarker.Load(),
-		IsWritable: t.isReachable() && cmp.Or(t.locationFailure.Load(), t.uploadFailure.Load(), t.deletionFailure.Load()) == nil,
-		PackCount:  replicated.PackCount, EntryCount: replicated.EntryCount, PackBytes: replicated.PackBytes,
+		IsWritable: t.isReachable() && reachesMajority &&
+			cmp.Or(t.locationFailure.Load(), t.uploadFailure.Load(), t.deletionFailure.Load()) == nil,
+		PackCount: replicated.PackCount, EntryCount: replicated.EntryCount, PackBytes: replicated.PackBytes,
 	}
 }
 
