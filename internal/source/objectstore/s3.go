@@ -51,8 +51,9 @@ func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
 func (s *s3Store) sendHeadRequest(ctx context.Context, name string) (Object, error) {
 	return retryRequest(ctx, s, Object{Name: name}, 0, func(ctx context.Context, client attemptClient) (Object, error) {
 		info, err := client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
-		if err == nil && info.ETag == "" {
-			err = newMissingError(Object{Name: name}) // Some servers answer for a directory.
+		// Some servers answer for a directory, without an ETag.
+		if (err == nil && info.ETag == "") || minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+			err = newMissingError(Object{Name: name})
 		}
 		return Object{Name: name, Size: info.Size, Revision: info.ETag}, err
 	})

@@ -72,6 +72,8 @@ func (s *s3Store) convertError(object Object, err error) error {
 		return backoff.Permanent(err)
 	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable && object.Revision != "":
 		return backoff.Permanent(newGoneError(object.Name))
+	case status == http.StatusNotFound && response.XMLName.Local == "": // minio reports NoSuchKey for any other body.
+		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: status 404 without an S3 error document", object.Name)
 	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket:
 		return backoff.Permanent(newMissingError(object))
 	case response.Code == "InvalidObjectState":

@@ -278,6 +278,14 @@ func TestMissingBucketIsNotAMissingObject(t *testing.T) {
 	}
 }
 
+func TestStatus404OfAProxyIsNotAMissingObject(t *testing.T) {
+	startMock(t, http.NotFound)
+	_, err := openMockStore(t).Stat(t.Context(), "film.mp4")
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), err)
+	_, err = ReadBytes(t.Context(), openMockStore(t), Object{Name: "film.mp4", Revision: "1"}, 1, 3)
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), err)
+}
+
 func TestChangedProfileSendsEachKeyToItsOwnEndpoint(t *testing.T) {
 	startMock(t, serveObject)
 	configPath := filepath.Join(t.TempDir(), "config")
