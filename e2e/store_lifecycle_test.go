@@ -165,3 +165,18 @@ func TestMajorityServesItsNewestCommitsAfterAQuorumLoss(t *testing.T) {
 	require.Equal(t, expected, sendRequest(t, http.MethodGet, cluster.Gateways[0]+segmentPath, nil).Body)
 	knownbug.Expect(t, symptom)
 }
+
+func TestWorkerAndGatewayStartWhileTheStoreServesOnlyReads(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--restart=false", createFilmSource(t, 2*time.Second))
+	for _, name := range append([]string{"gateway-0", "worker-0"}, storeNames...) {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGTERM))
+	}
+	for _, name := range append(storeNames[:2:2], "worker-0", "gateway-0") {
+		node, err := cluster.StartNode(name)
+		require.NoError(t, err)
+		if node.Role != "store" {
+			waitUntilNodeIsReady(t, node)
+		}
+	}
+}

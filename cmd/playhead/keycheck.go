@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // runDuringKeyCheck calls runRole at once, and cancels it if the segment keys are
@@ -33,20 +34,20 @@ func (f *contentFlags) runDuringKeyCheck(
 
 // runAfterKeyCheck calls runRole once the worker's segment keys and identities have passed their checks.
 func (o *workerOptions) runAfterKeyCheck(
-	ctx context.Context, self *node.Node, store keycheck.Store, catalog source.Catalog, runRole func(context.Context) error,
+	ctx context.Context, self *node.Node, store *storeclient.Client, catalog source.Catalog, runRole func(context.Context) error,
 ) error {
 	if len(o.archive.IdentityFiles) > 0 && o.segmentKeys == nil {
 		return errors.New(`--identity needs --segment-keys: "playhead keygen --kind segment FILE" creates the file`)
 	}
 	self.SetReadinessCheck(func() error { return errors.New("waiting for the store to check the keys") })
-	if err := o.checkSegmentKeys(ctx, store); err != nil {
+	if err := o.checkSegmentKeys(ctx, keycheck.StartupStore{Client: store}); err != nil {
 		return err
 	}
 	titles, isArchive := catalog.(*archive.Catalog)
 	if !isArchive {
 		return runRole(ctx)
 	}
-	if err := keycheck.CheckIdentities(ctx, store, titles); err != nil {
+	if err := keycheck.CheckIdentities(ctx, keycheck.StartupStore{Client: store}, titles); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -226,7 +226,7 @@ func newReadinessCheck(
 		case !router.HasAcceptingScheduler() && time.Since(startedAt) < workerStartTimeout:
 			return errors.New("no scheduler accepts demand")
 		}
-		if err := cmp.Or(store.CheckReadiness(), context.Cause(contacts.GetClusterContext())); err != nil {
+		if err := cmp.Or(store.CheckReadable(), context.Cause(contacts.GetClusterContext())); err != nil {
 			return err
 		}
 		wasReady.Store(true)

@@ -34,6 +34,20 @@ func (c *Client) CheckReadiness() error {
 	return err
 }
 
+// CheckReadable is CheckReadiness, but also succeeds while a majority runs and waits for the other members.
+func (c *Client) CheckReadable() error {
+	members, waitingCount := c.pool.GetMembers(), 0
+	for _, member := range members {
+		if state := member.GetReachableState(); state.GetBlocker() == storepb.Blocker_MISSING_NODES && state.AppliedIndex > 0 {
+			waitingCount++
+		}
+	}
+	if 2*waitingCount > len(members) {
+		return nil
+	}
+	return c.CheckReadiness()
+}
+
 // GetPublishCapacity returns the capacity and the use of the publish path. It does not block.
 func (c *Client) GetPublishCapacity() model.PublishCapacity { return c.pool.GetPublishCapacity() }
 
