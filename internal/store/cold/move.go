@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/failpoint"
@@ -47,8 +49,9 @@ const (
 // mover is the state of the goroutine that starts moves.
 type mover struct {
 	*Tier
-	watchRecords  rate.Sometimes
-	movesMetadata bool
+	watchRecords rate.Sometimes
+	// movesMetadata is indexed by the node of a plan.
+	movesMetadata [model.MaxNodeCount + 1]bool
 	// isInShortage is set once the excess exceeds the margin or any node commits a pack, and until the excess is gone.
 	isInShortage bool
 	// packCount is that of the index, and rose last at lastPackTime.
@@ -75,8 +78,8 @@ func (m *mover) observePacks() {
 func (m *mover) moveExcess(ctx context.Context) error {
 	policy, err := m.LoadRetentionPolicy()
 	m.observePacks()
-	worst := m.findShortage(policy)
-	m.isInShortage = worst.exceedsMargin() || (m.isInShortage && worst.excessBytes > 0)
+	shortages := m.listShortages(policy)
+	m.isInShortage = slices.ContainsFunc(shortages, shortage.exceedsMargin) || (m.isInShortage && len(shortages) > 0)
 	if err != nil || !m.isReachable() || m.Pool.GetColdTierNodes().Reachable == 0 {
 		return err
 	} else if !m.isInShortage || m.checkSharedLocation() != nil {
@@ -90,9 +93,14 @@ func (m *mover) moveExcess(ctx context.Context) error {
 		_ = wait.Sleep(ctx, reportDelay) // The other nodes record theirs meanwhile.
 	})
 	startTime := time.Now()
-	candidates, err := m.planMoves(ctx, policy, worst)
-	if err != nil {
-		return err
+	var worst shortage
+	var candidates []candidate
+	// A node that other files have filled has nothing left to move.
+	for ; len(candidates) == 0 && len(shortages) > 0; shortages = shortages[1:] {
+		worst = shortages[0]
+		if candidates, err = m.planMoves(ctx, policy, worst); err != nil {
+			return err
+		}
 	}
 	if len(candidates) == 0 {
 		m.isInShortage = false
@@ -102,10 +110,17 @@ func (m *mover) moveExcess(ctx context.Context) error {
 	}
 	// The delay keeps the scans of a node that has nothing to move to half of a core.
 	delay := time.Since(startTime)
-	return cmp.Or(m.moveTitles(ctx, policy, candidates), wait.Sleep(ctx, delay))
+	return cmp.Or(m.moveTitles(ctx, policy, worst.node, candidates), wait.Sleep(ctx, delay))
 }
 
-func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, candidates []candidate) error {
+// isPlanCurrent reports whether policy is still in force, and node still has an excess.
+func (t *Tier) isPlanCurrent(policy *storepb.RetentionPolicy, node model.NodeID) bool {
+	current, err := t.LoadRetentionPolicy()
+	return err == nil && proto.Equal(current, policy) &&
+		slices.ContainsFunc(t.listShortages(policy), func(s shortage) bool { return s.node == node })
+}
+
+func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, node model.NodeID, candidates []candidate) error {
 	var moves errgroup.Group
 	moves.SetLimit(maxConcurrentMoves)
 	for _, planned := range candidates {
@@ -117,7 +132,7 @@ func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, 
 			return errors.Join(err, moves.Wait())
 		}
 		for _, packed := range splitEntries(entries, packBytes, packTableBytes) {
-			if ctx.Err() != nil || !t.isReachable() || t.findShortage(policy).excessBytes <= 0 {
+			if ctx.Err() != nil || !t.isReachable() || !t.isPlanCurrent(policy, node) {
 				return moves.Wait()
 			}
 			moves.Go(func() error { return t.movePack(ctx, packed) })
@@ -126,9 +141,14 @@ func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, 
 	return moves.Wait()
 }
 
-// ownsTitle divides the titles among the live ones of nodes. It counts this node in any case,
+// ownsTitle divides the titles among those of nodes that can commit and have no disk fault. It counts this node in any case,
 // so a node whose upload has failed tries again. Two owners of one title only waste an upload.
 func (t *Tier) ownsTitle(title segment.TitleVersion, nodes model.NodeSet) bool {
+	for _, member := range t.Pool.GetMembers() {
+		if member.GetState().GetDiskFault() != "" {
+			nodes &^= model.NewNodeSet(member.ID)
+		}
+	}
 	owners := nodes&t.Pool.GetView().Writable | model.NewNodeSet(t.ID)
 	return selectOwner(title, t.index.GetState().GetMemberSet(), owners) == t.ID
 }

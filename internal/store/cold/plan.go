@@ -22,7 +22,7 @@ const (
 	planBatchLength = 1 << 16
 )
 
-// shortage describes the node that has the lowest share of free space.
+// shortage describes the disk use of one node.
 type shortage struct {
 	node          model.NodeID
 	capacityBytes int64
@@ -36,21 +36,23 @@ type shortage struct {
 
 func (s shortage) exceedsMargin() bool { return s.excessBytes > s.capacityBytes/100*marginPercent }
 
-func (t *Tier) findShortage(policy *storepb.RetentionPolicy) (worst shortage) {
+// listShortages returns the active nodes that have an excess, the fullest first.
+func (t *Tier) listShortages(policy *storepb.RetentionPolicy) (shortages []shortage) {
 	targetPercent := 100 - int64(max(policy.MinFreePercent, minFreePercent)) - marginPercent
-	active, maxRatio := t.index.GetState().GetActiveNodes(), 0.0
+	active := t.index.GetState().GetActiveNodes()
 	for _, member := range t.Pool.GetMembers() {
 		state := member.GetReachableState()
-		if ratio := float64(state.GetShardBytes()) / float64(state.GetCapacityBytes()); active.Contains(member.ID) &&
-			state.GetCapacityBytes() > 0 && ratio > maxRatio {
-			targetBytes := state.CapacityBytes / 100 * targetPercent
-			maxRatio, worst = ratio, shortage{
+		targetBytes := state.GetCapacityBytes() / 100 * targetPercent
+		if active.Contains(member.ID) && state.GetCapacityBytes() > 0 && state.ShardBytes > targetBytes {
+			shortages = append(shortages, shortage{
 				node: member.ID, capacityBytes: state.CapacityBytes, excessBytes: state.ShardBytes - targetBytes,
 				targetBytes: targetBytes, isUrgent: state.DiskLevel != storepb.DiskLevel_DISK_NORMAL,
-			}
+			})
 		}
 	}
-	return worst
+	computeRatio := func(s shortage) float64 { return float64(s.targetBytes+s.excessBytes) / float64(s.capacityBytes) }
+	slices.SortStableFunc(shortages, func(left, right shortage) int { return cmp.Compare(computeRatio(right), computeRatio(left)) })
+	return shortages
 }
 
 // candidate is a title version that has objects to move.
@@ -103,24 +105,26 @@ func (m *mover) planMoves(ctx context.Context, policy *storepb.RetentionPolicy, 
 	pins, titleCount, metadataBytes, maxAllocatedBytes := admin.NewPinSet(policy), 0, int64(0), int64(0)
 	err := m.visitTitleUsages(ctx, worst.node, func(usage titleUsage) error {
 		maxAllocatedBytes += usage.maxAllocatedBytes
-		if metadataBytes += usage.metadataBytes; usage.segmentBytes == 0 && !m.movesMetadata {
+		if metadataBytes += usage.metadataBytes; usage.segmentBytes == 0 && !m.movesMetadata[worst.node] {
 			return nil
 		}
 		title, err := m.index.GetTitle(usage.title)
 		added := candidate{
 			title: usage.title, watchedAt: title.WatchedAt.Unix(), shardBytes: usage.segmentBytes,
-			isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: m.movesMetadata && title.ID != "",
+			isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: m.movesMetadata[worst.node] && title.ID != "",
 		}
 		if added.includesMetadata {
 			added.shardBytes += usage.metadataBytes
 		}
-		candidates = append(candidates, added)
+		if added.shardBytes > 0 {
+			candidates = append(candidates, added)
+		}
 		if titleCount++; titleCount%planBatchLength == 0 {
 			candidates = selectCandidates(candidates, worst.excessBytes)
 		}
 		return err
 	})
-	m.movesMetadata = 2*metadataBytes > worst.capacityBytes
+	m.movesMetadata[worst.node] = 2*metadataBytes > worst.capacityBytes
 	// The node's report can still include the shards of the latest packs, for which no further title must move.
 	if m.observePacks(); !worst.isUrgent && time.Since(m.lastPackTime) < maxReportAge {
 		worst.excessBytes = min(worst.excessBytes, maxAllocatedBytes-worst.targetBytes)

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/transport"
 )
@@ -15,8 +16,27 @@ func (u *Upload) updateSpaceWait(policy *placement.Policy, view *transport.View)
 	switch {
 	case u.object.Priority == storepb.Priority_REPAIR || !view.HasWritableColdTier:
 	case policy.NearlyFull.HasMajorityOf(policy.Active & view.Live):
-		u.awaitedForSpace, u.retriedIfFull, policy.Full = policy.Full, policy.Active, 0
+		excluded := policy.Full & findFilledMinority(u.writer.Pool.GetMembers(), policy.FaultTolerance)
+		u.awaitedForSpace, u.retriedIfFull, policy.Full = policy.Full&^excluded, policy.Active&^excluded, excluded
 	default:
 		u.retriedIfFull = policy.Active &^ policy.Full // Their reports lag.
 	}
+}
+
+// findFilledMinority returns the nodes that other files have filled, so that moves may never give them space: those with
+// no free byte and under half of the largest capacity. It returns none if there are more than faultTolerance.
+func findFilledMinority(members []transport.Member, faultTolerance int) (nodes model.NodeSet) {
+	var maxCapacityBytes int64
+	for _, member := range members {
+		maxCapacityBytes = max(maxCapacityBytes, member.GetState().GetCapacityBytes())
+	}
+	for _, member := range members {
+		if state := member.GetState(); state != nil && state.CapacityBytes <= min(state.ShardBytes, maxCapacityBytes/2) {
+			nodes |= model.NewNodeSet(member.ID)
+		}
+	}
+	if nodes.Len() > faultTolerance {
+		return 0
+	}
+	return nodes
 }
