@@ -43,7 +43,7 @@ func (o *sealOptions) writeChunkedTitle(
 			keptNames = append(keptNames, name)
 		}
 	}
-	if err := sealed.DeleteChunks(context.WithoutCancel(ctx), writer.Store, obsoleteNames); err != nil {
+	if err := sealed.DeleteChunks(ctx, writer.Store, obsoleteNames); err != nil {
 		return nil, fmt.Errorf("the title is sealed, but its old chunks were not all deleted: %w", err)
 	}
 	return keptNames, nil

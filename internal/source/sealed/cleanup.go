@@ -5,12 +5,15 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
+
+const interruptedDeletionTimeout = 5 * time.Second
 
 // writtenChunkPrefix distinguishes the chunks of a Writer from those of an archive, such as "segments-00001.age".
 const writtenChunkPrefix = "playhead-"
@@ -41,12 +44,18 @@ func (t *ChunkedTitle) ListChunkObjects() (names []string) {
 	return names
 }
 
-// DeleteChunks deletes the objects with names, until one fails.
+// DeleteChunks deletes the objects with names, until one fails. It continues
+// after ctx is done, but each deletion then fails after interruptedDeletionTimeout.
 func DeleteChunks(ctx context.Context, store objectstore.Store, names []string) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(context.WithoutCancel(ctx))
 	group.SetLimit(parallelChunks)
 	for _, name := range names {
-		group.Go(func() error { return store.Delete(ctx, name) })
+		group.Go(func() error {
+			deletionContext, cancel := context.WithCancel(groupContext)
+			defer cancel()
+			defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptedDeletionTimeout, cancel) })()
+			return store.Delete(deletionContext, name)
+		})
 	}
 	return group.Wait()
 }

@@ -51,7 +51,7 @@ func (w Writer) WriteChunkedTitle(ctx context.Context, replaced objectstore.Obje
 	if err == nil {
 		return w.WriteManifest(ctx, replaced, chunks)
 	}
-	if deleteErr := DeleteChunks(context.WithoutCancel(ctx), w.Store, names); deleteErr != nil {
+	if deleteErr := DeleteChunks(ctx, w.Store, names); deleteErr != nil {
 		return fmt.Errorf("%w. Unused chunks such as %q remain: %w", err, names[len(names)-1], deleteErr)
 	}
 	return err
