@@ -37,7 +37,5 @@ No constant was taken from the run of 5,000 viewers on 80 workers in [remux-cost
 The command models no such surge, and no network that costs the workers' cores as much as that tunnel.
 
 A local check had 25 viewers of `scatter` at 360p, on MPEG-4 titles in a directory. The command predicted 3.0 cores of encoding and 4 workers, and the
-must load of the run was 1.8 cores. So the underestimate did not repeat. That run had only 3 workers, and two of its first viewers waited over 20 s; the cause is unknown.
-With 9e49452, one run had a first wait of 8.7 s.
-In three more starts each, 13 to 17 sessions waited for admission after 12 s, and 0 to 21 with 9e49452. That has no test: in three
-starts with 25 viewers of 2-minute titles, on more cores, no session waited.
+must load of the run was 1.8 cores. So the underestimate did not repeat. That run had only 3 workers, and two of its first viewers waited over 20 s.
+[bug-threaded-encodes-disable-admission](bug-threaded-encodes-disable-admission.md) has the probable cause.

@@ -106,6 +106,9 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 		cacheBytes := computeDefaultCacheBytes(o.gateways + o.stores + o.workers)
 		cobra.CheckErr(flags.Set("cache-bytes", strconv.FormatUint(cacheBytes, 10)))
 	}
+	if err := o.divideThreads(flags); err != nil {
+		return err
+	}
 	sourceArgument := "--source=" + resolvePath(workingDirectory, location)
 	config.RoleArguments = map[string][]string{
 		launcher.RoleGateway: {sourceArgument},
@@ -146,6 +149,15 @@ func (o *upOptions) buildNodeCounts(flags *pflag.FlagSet) (map[string]int, error
 		return nil, fmt.Errorf("--worker-slots is %d, expected at least 1", o.slots)
 	}
 	return counts, nil
+}
+
+// divideThreads defaults --encode-threads to one worker's share of the cores. With more threads, must work
+// costs more than look-ahead, so that a backlog does not end.
+func (o *upOptions) divideThreads(flags *pflag.FlagSet) error {
+	if flags.Changed("encode-threads") || o.workers == 1 {
+		return nil
+	}
+	return flags.Set("encode-threads", strconv.Itoa(max(countCores()/o.workers, 1)))
 }
 
 // getDefaultWorkerCount returns 1 for an encoder that uses the CPU, because a

@@ -41,3 +41,19 @@ func TestParentOfALinkedWorkingDirectoryIsThatOfItsTarget(t *testing.T) {
 	_, err = resolveDataDirectory(link, "../state")
 	require.ErrorContains(t, err, root+"/state holds a store")
 }
+
+func TestWorkersOfOneMachineDivideItsCores(t *testing.T) {
+	for arguments, expectedCount := range map[string]int{
+		"": countCores(), "--workers 3": max(countCores()/3, 1), "--workers 3 --encode-threads 7": 7,
+	} {
+		options := upOptions{gateways: 1, schedulers: 1, stores: 1}
+		flags := pflag.NewFlagSet("up", pflag.ContinueOnError)
+		flags.String("encoder", profile.NameFFmpeg, "")
+		flags.IntVar(&options.workers, "workers", 0, "")
+		threadCount := flags.Int("encode-threads", countCores(), "")
+		require.NoError(t, flags.Parse(strings.Fields(arguments)))
+		_, err := options.buildNodeCounts(flags)
+		require.NoError(t, errors.Join(err, options.divideThreads(flags)))
+		require.Equal(t, expectedCount, *threadCount, arguments)
+	}
+}

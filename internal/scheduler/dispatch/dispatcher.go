@@ -241,7 +241,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.ledger.Tick(ledger.Conditions{
 		Capacity:          ledger.Load{ledger.Workers: float64(slotCount) - d.remuxSlots, ledger.Store: d.getStoreRate()},
 		SegmentCost:       time.Duration(d.costs.getUnitCost() * (1 - d.costs.remuxShare.Mean)),
-		IsLagging:         d.planner.getQueueSlack() < 2*spareSlack,
+		IsLagging:         d.planner.isLagging(),
 		HasQueuedMustWork: d.queue.hasQueuedLongerThan(demand.MustDeadline / 3),
 		IdleSlotCount:     d.pool.countIdleSlots(),
 		OverrunSlots:      d.costs.overrun.getSlots(now),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // minPromotion is the smallest change of a deadline that is worth a message.
@@ -21,6 +22,8 @@ type leaseTable struct {
 	// hedges lists the leases that are hedges.
 	hedges  []*lease
 	retries []retry
+	// threadedStepCount counts the video steps since the last single-threaded one.
+	threadedStepCount int
 }
 
 // lease is the scheduler's record of a claim. It lasts until all its segments are ready.
@@ -182,7 +185,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 	t.endStall(held)
-	if outcome.IsCostSample && held.partOffset == 0 {
+	if held.partOffset == 0 && t.selectCostSample(held, outcome) {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)
 		}
@@ -203,6 +206,19 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 			t.titles.scheduleRescan(held.track.title, t.now)
 		}
 	}
+}
+
+// selectCostSample reports whether the cost model learns from an Encoded outcome. Workers with more cores than slots use
+// threads for all must work, and a lagging queue has no other. Admission then needs the slot time of those steps.
+func (t *leaseTable) selectCostSample(held *lease, outcome claim.Outcome) bool {
+	if held.Track.Kind() != segment.KindVideo || outcome.BusyTime == 0 {
+		return outcome.IsCostSample
+	}
+	if t.threadedStepCount++; outcome.IsCostSample {
+		t.threadedStepCount = 0
+		return true
+	}
+	return t.threadedStepCount > titleSpan && t.planner.isLagging() || !t.isCalibrated() && t.ledger.HasLoadedPeers()
 }
 
 // expediteLease makes held meet the deadline that its segment at index has for the

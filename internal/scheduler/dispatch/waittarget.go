@@ -55,6 +55,8 @@ func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
 
 func (p *claimPlanner) getQueueSlack() time.Duration { return time.Duration(p.queueSlack.Mean) }
 
+func (p *claimPlanner) isLagging() bool { return p.getQueueSlack() < 2*spareSlack }
+
 // computeWaitPenalty returns the nanoseconds of CPU time that it is worth to avoid a wait for the cursor's segment.
 // A wait within the target is free.
 func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) float64 {
