@@ -158,6 +158,28 @@ func TestClientFollowsAChangeOfAllAddresses(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestClientDialsIPv4IfIPv6IsSilent(t *testing.T) {
+	// Without /readyz, only the dial can leave the silent address.
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", respondAsHealthy)
+	standard, server := http.DefaultTransport, strings.TrimPrefix(newTestClient(t, mux.ServeHTTP).BaseURL, "http://")
+	defer func() { http.DefaultTransport = standard }()
+	base := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if network == "tcp6" || strings.HasPrefix(address, "[") {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return net.Dial(network, strings.TrimSuffix(server, "/"))
+	}}
+	http.DefaultTransport = base
+	addresses := []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("127.0.0.1")}
+	storeAddresses(hostKey{name: "dual.test", base: base}, addresses, &resolvedHost{}).resolvedAt = time.Now().Add(time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := (&Client{BaseURL: "http://dual.test"}).GetTitle(ctx, "film")
+	require.NoError(t, err)
+}
+
 func TestCallToAHostWithOneAddressWaitsForNoLookUp(t *testing.T) {
 	standardTransport, standardResolver := http.DefaultTransport, net.DefaultResolver
 	defer func() { http.DefaultTransport, net.DefaultResolver = standardTransport, standardResolver }()

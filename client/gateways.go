@@ -10,7 +10,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dimora/playhead/internal/wait"
 )
+
+// familyFallbackDelay is the default of net.Dialer.FallbackDelay.
+const familyFallbackDelay = 300 * time.Millisecond
 
 // resolveInterval is the age at which the addresses of a host name are looked up again.
 const resolveInterval = 5 * time.Second
@@ -117,11 +122,40 @@ func newAddressTransport(key hostKey, address netip.Addr) *http.Transport {
 	transport := key.base.Clone()
 	transport.DialContext = func(ctx context.Context, network, target string) (net.Conn, error) {
 		if name, port, _ := net.SplitHostPort(target); name == key.name {
-			target = net.JoinHostPort(address.Unmap().String(), port)
+			return key.dialAddress(ctx, address.Unmap(), port)
 		}
 		return key.base.DialContext(ctx, network, target)
 	}
 	return transport
+}
+
+// dialAddress also dials the host in the other IP family if address is silent for familyFallbackDelay.
+func (k hostKey) dialAddress(ctx context.Context, address netip.Addr, port string) (net.Conn, error) {
+	otherNetwork := "tcp4"
+	if address.Is4() {
+		otherNetwork = "tcp6"
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	fallbacks := make(chan net.Conn, 1)
+	go func() {
+		defer close(fallbacks)
+		if wait.Sleep(ctx, familyFallbackDelay) != nil {
+			return
+		}
+		if fallback, err := k.base.DialContext(ctx, otherNetwork, net.JoinHostPort(k.name, port)); err == nil {
+			fallbacks <- fallback
+			cancel()
+		}
+	}()
+	connection, err := k.base.DialContext(ctx, "tcp", net.JoinHostPort(address.String(), port))
+	cancel()
+	if fallback := <-fallbacks; fallback != nil {
+		if err != nil {
+			return fallback, nil
+		}
+		_ = fallback.Close()
+	}
+	return connection, err
 }
 
 // getHTTPClient returns the client that reaches target.

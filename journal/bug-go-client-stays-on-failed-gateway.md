@@ -12,5 +12,7 @@
   for the look-up, and dials the name itself if no address responds. `TestClientFollowsAChangeOfAllAddresses`.
 - **Regression,** found by a tester (a model): that wait delayed calls while DNS was silent. A name with one address is now looked up in the
   background. `TestCallToAHostWithOneAddressWaitsForNoLookUp`.
+- **Regression,** found by a tester (a model): dialling each address alone lost the fallback between IP families. With silent IPv6, the first call of every `Client`
+  took 1 s. A dial now also tries the other family after 0.3 s. `TestClientDialsIPv4IfIPv6IsSilent`.
 - **Cost:** a held request adds a health check every 0.4 s. A host name is looked up every 5 s. With several addresses, a call waits up to 0.6 s for that. After a silent gateway, `DeleteSession` takes up to 0.6 s.
 - **Tests:** client/failover_test.go, and `TestEveryRetryableErrorOfAnIsolatedGatewayNamesTheIsolation`.
