@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -176,6 +178,34 @@ func TestNginxDisclosesNeitherThroughputNorTokens(t *testing.T) {
 	logs := runProgram(t, "sh", "-c", "cat "+proxy.directory+"/*.log")
 	require.Contains(t, logs, "/1.m4s")
 	require.NotContains(t, logs, "secret-token")
+}
+
+func TestNginxSendsTheCurrentCORSHeadersWithCachedSegments(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	const origin = "https://courses.example.com"
+	corsHeaders := http.Header{
+		"Access-Control-Allow-Origin": {origin}, "Access-Control-Expose-Headers": {"ETag"}, "Vary": {"Origin"},
+	}
+	var current atomic.Value
+	current.Store(http.Header{})
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		maps.Copy(writer.Header(), current.Load().(http.Header))
+		writer.Header().Set("Playhead-Storage", "disk")
+	}))
+	defer gateway.Close()
+	proxy := startNginx(t, []string{gateway.URL, gateway.URL})
+	for index, steps := range [][]http.Header{{{}, corsHeaders}, {corsHeaders, {}}} {
+		url := fmt.Sprintf("%s/v1/titles/film.mp4/1/360p/%d.m4s", proxy.baseURL, index)
+		for step, cacheStatus := range []string{"MISS", "HIT"} {
+			current.Store(steps[step])
+			header := sendRequest(t, http.MethodGet, url, nil, "Origin", origin).Header
+			require.Equal(t, cacheStatus, header.Get("X-Cache-Status"))
+			for name := range corsHeaders {
+				require.Equal(t, steps[step][name], header[name], "%s of segment %d on a %s", name, index, cacheStatus)
+			}
+		}
+	}
 }
 
 func TestNginxMovesSessionsOffDeadAndIsolatedGateways(t *testing.T) {

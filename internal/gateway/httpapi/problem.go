@@ -94,15 +94,17 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	}
 	s.counters.problems[code].Add(1)
 	status, header := statusByCode[code], writer.Header()
+	header["Cache-Control"] = cacheNever
 	isIsolated := errors.Is(err, ErrIsolated) || isPartialIsolation(err)
 	if isIsolated && request.Header[proxyHeader] != nil {
 		status = http.StatusGatewayTimeout // nginx chooses whether to try another gateway by the status alone.
 		if isPartialIsolation(err) && request.Header.Get(proxyHeader) == proxyForwardWithFailover {
 			header.Set("X-Accel-Redirect", lastResortLocation) // nginx follows it only if no gateway is left to try.
+			// nginx would add this header to the response of that location.
+			header.Del("Cache-Control")
 		}
 	}
 	header.Set("Content-Type", "application/problem+json")
-	header["Cache-Control"] = cacheNever
 	if status >= http.StatusInternalServerError && code != problem.Busy || errors.Is(err, ErrNoWorker) {
 		s.Monitor.RecordServerError(err)
 	}
