@@ -58,7 +58,8 @@ func (t *leaseTable) checkWorkers() {
 		case held.isHedge && len(held.holder.slots) == 0:
 			// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
 			t.revokeLease(held, held.Segments.End)
-		case held.isHedge && held.nextIndex == held.Segments.Start && t.now-held.progressedAt > demand.MustDeadline/2:
+		case held.isHedge && held.nextIndex == held.Segments.Start &&
+			(held.isStalled || t.now-held.progressedAt > demand.MustDeadline/2):
 			t.recordStalledHedge(held)
 		case !held.isHedge && t.hasHedgeBudget(held.track.title):
 			t.hedgeLease(held)
@@ -70,7 +71,7 @@ func (t *leaseTable) checkWorkers() {
 func (t *leaseTable) recordStalledHedge(hedge *lease) {
 	hedge.track.title.stalledUntil = t.now + faultRetention
 	pending := hedge.track.pending[hedge.Segments.Start]
-	if hedge.holder.sourceStall != "" && t.pool.selectReadingTarget(hedge.holder, pending) != hedge.holder {
+	if (hedge.isStalled || hedge.holder.sourceStall != "") && t.pool.selectReadingTarget(hedge.holder, pending) != hedge.holder {
 		t.revokeLease(hedge, 0)
 	}
 }
@@ -98,6 +99,8 @@ func (t *leaseTable) isOverdue(held *lease) bool {
 	case index < held.nextIndex:
 		// A saturated store would serve a hedge no sooner, unless the first publish is deferrable.
 		return elapsed > overdueMargin && (!t.ledger.IsStoreSaturated() || held.Tier == demand.Background)
+	case held.isStalled && elapsed > 2*t.costs.getReadTime(held.Track, false):
+		return true
 	case !held.track.hasCostSample():
 		// An expensive source is likelier than a slow worker, but a stalled one must not cost the deadline.
 		return elapsed > max(2*cost+overdueMargin, demand.MustDeadline/2)

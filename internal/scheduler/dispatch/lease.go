@@ -41,6 +41,8 @@ type lease struct {
 	// work is the result of computeWork for that segment.
 	work    float64
 	isHedge bool
+	// isStalled means that the holder's last report lists the claim in StalledClaims.
+	isStalled bool
 	// hasUrgentPublish means that a viewer soon needs a segment before nextIndex.
 	hasUrgentPublish bool
 	// costRatio is the time that the encoded parts took, over the estimate for the first.

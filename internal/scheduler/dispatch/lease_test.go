@@ -10,7 +10,6 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -87,16 +86,18 @@ func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
 	h, first := claimLastSegment(t)
 	h.completeClaim(first, 200*time.Millisecond)
 	h.reportSlots(1, claim.IdleSlack)
-	requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
-	hedges := h.advanceTime(demand.MustDeadline, func() []claim.Claim {
-		return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
-	})
-	require.EqualValues(t, 2, h.holders[hedges[0].ID])
-	var symptom error
-	if len(hedges) == 1 {
-		symptom = errors.New("worker 3 has no claim at the deadline")
+	claims := requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
+	// A worker lists a claim in its first heartbeat after 1 s without input.
+	const reportDelay = 1200 * time.Millisecond
+	for _, expectedHolder := range []int{2, 3} {
+		stalled := claims[len(claims)-1].ID
+		require.Empty(t, h.advanceTime(reportDelay, func() []claim.Claim {
+			return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
+		}))
+		h.sendReport(h.holders[stalled], claim.Report{Slots: claim.Slots{claim.IdleSlack}, StalledClaims: []claim.ID{stalled}})
+		claims = requireClaims(t, "b:199", h.advanceTime(2*claim.TickInterval, nil))
+		require.EqualValues(t, expectedHolder, h.holders[claims[0].ID])
 	}
-	knownbug.Expect(t, symptom)
 }
 
 func TestAMustClaimThatWasDeferredGoesToAnotherWorker(t *testing.T) {

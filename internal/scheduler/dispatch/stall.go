@@ -56,7 +56,7 @@ func (s *stall) computeRetryTime() time.Duration {
 
 func (t *leaseTable) recordStalls(holder *worker, ids []claim.ID) {
 	for _, held := range holder.leases {
-		if !slices.Contains(ids, held.ID) {
+		if held.isStalled = slices.Contains(ids, held.ID); !held.isStalled {
 			continue
 		}
 		if pending := held.track.pending[held.nextIndex]; pending != nil {

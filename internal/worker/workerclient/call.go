@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -100,9 +102,16 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 	if c.request.GetShouldEncode() {
 		policy, expected = &c.pool.replacementHedging, expectedReplacementTime
 	}
+	// hedgeCount excludes the hedges that have failed.
+	var hedgeCount atomic.Int32
 	return hedge.Run(ctx, policy, expected, func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
 		if isHedge {
-			return c.runHedged(ctx)
+			hedgeCount.Add(1)
+			response, err := c.runHedged(ctx)
+			if err != nil {
+				hedgeCount.Add(-1)
+			}
+			return response, err
 		}
 		for member := c.takeNextWorker(); member != nil && ctx.Err() == nil; member = c.takeNextWorker() {
 			if response, err := c.sendRequest(ctx, member); response.GetFailure() != nil {
@@ -113,8 +122,18 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 				return response, nil
 			}
 		}
+		// A failure of the first attempt would cancel the hedges. The success of one ends ctx.
+		for hedgeCount.Load() > 0 && !c.hasConfirmedFailure() && ctx.Err() == nil {
+			_ = wait.Sleep(ctx, workerPollInterval)
+		}
 		return nil, errNoWorkerLeft
 	})
+}
+
+func (c *remuxCall) hasConfirmedFailure() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.failures) >= maxFailureCount
 }
 
 func (c *remuxCall) takeNextWorker() (next *worker) {

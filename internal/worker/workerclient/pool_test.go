@@ -26,6 +26,9 @@ const noAnswer, declined problem.Code = "", "declined"
 // stalledTitleID is the title whose calls last until they are cancelled.
 const stalledTitleID = "stalled"
 
+// slowTitleID is the title whose calls outlast the delay of a hedge.
+const slowTitleID = "slow"
+
 // failingWorkers fails the first calls, on whichever worker they arrive, with codes.
 type failingWorkers struct {
 	workerpb.UnimplementedRemuxServiceServer
@@ -37,7 +40,11 @@ func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxReque
 	if request.GetTitle().GetId() == stalledTitleID {
 		<-ctx.Done()
 	}
-	if index := int(w.callCount.Add(1)) - 1; index < len(w.codes) {
+	index := int(w.callCount.Add(1)) - 1
+	if request.GetTitle().GetId() == slowTitleID {
+		time.Sleep(time.Second)
+	}
+	if index < len(w.codes) {
 		switch w.codes[index] {
 		case noAnswer:
 			<-ctx.Done()
@@ -180,4 +187,10 @@ func TestRequestsAvoidAStalledWorkerUntilItAnswers(t *testing.T) {
 	_, err = (&remuxCall{pool: pool, request: &workerpb.RemuxRequest{}}).sendRequest(t.Context(), stalled)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return pool.selectWorker(7, nil) == stalled }, 10*time.Second, time.Millisecond)
+}
+
+func TestFailureOfTheFirstWorkerCancelsNoHedge(t *testing.T) {
+	request := &workerpb.RemuxRequest{Title: &schedulerpb.TitleRef{Id: slowTitleID}}
+	_, _, err := startPool(t, 2, problem.SourceUnavailable).Remux(t.Context(), request, 0)
+	require.NoError(t, err)
 }
