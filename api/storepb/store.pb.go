@@ -551,9 +551,11 @@ type Request struct {
 	// For PUBLISH it is the receiver's current one, or zero.
 	ProcessId uint64 `protobuf:"fixed64,18,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// With has_series, a write fails once this segment.Series has ended.
-	Series      uint32 `protobuf:"fixed32,19,opt,name=series,proto3" json:"series,omitempty"`
-	HasSeries   bool   `protobuf:"varint,20,opt,name=has_series,json=hasSeries,proto3" json:"has_series,omitempty"`
-	PackedEntry []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
+	Series    uint32 `protobuf:"fixed32,19,opt,name=series,proto3" json:"series,omitempty"`
+	HasSeries bool   `protobuf:"varint,20,opt,name=has_series,json=hasSeries,proto3" json:"has_series,omitempty"`
+	// The reading of the clock of RequestBatch.heartbeat_nanoseconds at which age_milliseconds was valid, or zero.
+	ClockMilliseconds int64  `protobuf:"varint,21,opt,name=clock_milliseconds,json=clockMilliseconds,proto3" json:"clock_milliseconds,omitempty"`
+	PackedEntry       []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
 	// An object below the store's directory in the cold tier. With a final slash, it stands for any object in that directory.
 	ColdName      string `protobuf:"bytes,31,opt,name=cold_name,json=coldName,proto3" json:"cold_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -714,6 +716,13 @@ func (x *Request) GetHasSeries() bool {
 		return x.HasSeries
 	}
 	return false
+}
+
+func (x *Request) GetClockMilliseconds() int64 {
+	if x != nil {
+		return x.ClockMilliseconds
+	}
+	return 0
 }
 
 func (x *Request) GetPackedEntry() []byte {
@@ -1847,7 +1856,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
 	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
 	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\x12/\n" +
-	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xf5\x04\n" +
+	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xa4\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1871,7 +1880,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"process_id\x18\x12 \x01(\x06R\tprocessId\x12\x16\n" +
 	"\x06series\x18\x13 \x01(\aR\x06series\x12\x1d\n" +
 	"\n" +
-	"has_series\x18\x14 \x01(\bR\thasSeries\x12!\n" +
+	"has_series\x18\x14 \x01(\bR\thasSeries\x12-\n" +
+	"\x12clock_milliseconds\x18\x15 \x01(\x03R\x11clockMilliseconds\x12!\n" +
 	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntry\x12\x1b\n" +
 	"\tcold_name\x18\x1f \x01(\tR\bcoldNameJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xa3\x03\n" +
 	"\bResponse\x12\x0e\n" +

@@ -69,7 +69,7 @@ func (c *Connection) selectFirstMessageLocked(started *Call, request *storepb.Re
 	started.withheld, started.isCancellable = request, true
 	return &storepb.Request{
 		Id: request.Id, Operation: request.Operation, Size: uint32(byteCount),
-		Priority: request.Priority, AgeMilliseconds: request.AgeMilliseconds,
+		Priority: request.Priority, AgeMilliseconds: request.AgeMilliseconds, ClockMilliseconds: c.readClock().Milliseconds(),
 	}
 }
 

@@ -28,6 +28,7 @@ type Connection struct {
 	// Address is the node's HOST:PORT.
 	Address string
 
+	creationTime time.Time
 	// local is set if the node is this process.
 	local Handler
 	// state is nil while there is no stream.

@@ -31,45 +31,60 @@ func (p *Pool) WaitUntilWritable(ctx context.Context) (*View, error) {
 	}
 }
 
+// keepsCoordinator reports whether a request stays with node. During an election no node is
+// writable. The request then stays, and commits as soon as there is a leader.
+func (v *View) keepsCoordinator(node model.NodeID) bool {
+	return v.Reachable.Contains(node) && (v.Writable == 0 || v.getCoordinators().Contains(node))
+}
+
 // CallCoordinator sends a request to the first of listCandidates that can commit, and returns its response, or nil if
 // ctx ends first or newRequest returns nil. It moves to another node when that one fails or is left out, not if it is slow.
+//
+// Nodes report a new leader one after another. So the success of an earlier node still counts,
+// and a request without data is also sent to a better candidate that becomes writable.
 func (p *Pool) CallCoordinator(
 	ctx context.Context, listCandidates func() []Member, newRequest func(Member) *storepb.Request,
 ) *storepb.Response {
-	for {
-		view, err := p.WaitUntilWritable(ctx)
-		if err != nil || ctx.Err() != nil {
-			return nil
-		}
-		candidates, coordinators := listCandidates(), view.getCoordinators()
-		index := slices.IndexFunc(candidates, func(member Member) bool { return coordinators.Contains(member.ID) })
-		member := candidates[max(index, 0)]
-		request := newRequest(member)
-		if request == nil {
-			return nil
-		}
-		if response := p.callWhileCoordinator(ctx, view, member, request); response != nil {
-			return response
+	// calls holds the unanswered call of each node. current is one of them, or nil.
+	var calls [model.MaxNodeCount + 1]*Call
+	var current *Call
+	cancelCurrent := func() {
+		if current != nil {
+			current.Cancel()
+			current = nil
 		}
 	}
-}
-
-func (p *Pool) callWhileCoordinator(ctx context.Context, view *View, member Member, request *storepb.Request) *storepb.Response {
-	completed := make(chan *Call, 1)
-	call := member.StartCall(request, 0, completed)
-	defer call.Cancel()
-	// During an election no node is writable. The request then stays, and commits as soon as there is a leader.
-	for view.Reachable.Contains(member.ID) && (view.Writable == 0 || view.getCoordinators().Contains(member.ID)) {
-		select {
-		case <-completed:
-			if call.IsDisconnected && !p.GetView().Reachable.Contains(member.ID) {
+	defer cancelCurrent()
+	completed := make(chan *Call, len(calls))
+	for isWrite := false; ctx.Err() == nil; {
+		view := p.GetView()
+		if current != nil && (!view.keepsCoordinator(model.NodeID(current.Offset)) || (!isWrite && view.Writable != 0)) {
+			cancelCurrent()
+		}
+		if current == nil && view.Writable != 0 {
+			candidates, coordinators := listCandidates(), view.getCoordinators()
+			index := slices.IndexFunc(candidates, func(member Member) bool { return coordinators.Contains(member.ID) })
+			member := candidates[max(index, 0)]
+			request := newRequest(member)
+			if request == nil {
 				return nil
 			}
-			return call.Response
+			if calls[member.ID] == nil {
+				calls[member.ID] = member.StartCall(request, int(member.ID), completed)
+			}
+			current, isWrite = calls[member.ID], request.IsWrite()
+		}
+		select {
+		case call := <-completed:
+			isUnreachable := call.IsDisconnected && !p.GetView().Reachable.Contains(model.NodeID(call.Offset))
+			if call.Response.Code == storepb.Code_OK || (call == current && !isUnreachable) {
+				return call.Response
+			}
+			if calls[call.Offset] = nil; call == current {
+				current = nil
+			}
 		case <-view.Outdated:
-			view = p.GetView()
 		case <-ctx.Done():
-			return nil
 		}
 	}
 	return nil

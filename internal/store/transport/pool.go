@@ -278,7 +278,9 @@ func (p *Pool) connectLocked(address string) *Connection {
 		return connection
 	}
 	ctx, cancel := context.WithCancel(p.ctx)
-	connection := &Connection{Address: address, stop: cancel, calls: map[uint64]*Call{}, allowanceBytes: clientAllowanceBytes}
+	connection := &Connection{
+		Address: address, creationTime: time.Now(), stop: cancel, calls: map[uint64]*Call{}, allowanceBytes: clientAllowanceBytes,
+	}
 	if p.config.Local != nil {
 		connection.allowanceBytes = nodeAllowanceBytes
 	}

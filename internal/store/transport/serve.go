@@ -30,6 +30,8 @@ type serverStream struct {
 	isStateDue                atomic.Bool
 	needsEveryLoad, isLoadDue atomic.Bool
 	sender, receiver          *grant.Peer
+	// clock belongs to receiveRequests.
+	clock clientClock
 
 	mutex sync.Mutex
 	// transfers is keyed by request ID. It is nil once the stream has ended.
@@ -109,6 +111,7 @@ func (s *serverStream) receiveRequests() error {
 		s.sender.RecordContact(minRoundTrip)
 		s.receiver.RecordContact(minRoundTrip)
 		if batch.HeartbeatNanoseconds != 0 {
+			s.clock.recordReading(time.Duration(batch.HeartbeatNanoseconds))
 			s.isStateDue.CompareAndSwap(false, batch.NeedsState)
 			s.needsEveryLoad.Store(batch.NeedsEveryLoad)
 			s.heartbeatNanoseconds.Store(batch.HeartbeatNanoseconds)
@@ -209,7 +212,7 @@ func (s *serverStream) addTransfer(
 ) {
 	transfer := &pendingTransfer{isWrite: peer == s.sender, respond: respond, Transfer: grant.Transfer{
 		ByteCount: min(byteCount, storepb.MaxObjectBytes), Priority: request.Priority, OnGranted: onGranted,
-		DueTime: time.Now().Add(-time.Duration(request.AgeMilliseconds) * time.Millisecond),
+		DueTime: s.clock.computeDueTime(request),
 	}}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

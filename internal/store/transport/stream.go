@@ -39,7 +39,6 @@ type clientStream struct {
 	unansweredTicks atomic.Int32
 	// idleTicks counts the ticks since the latest answer.
 	idleTicks                atomic.Int32
-	creationTime             time.Time
 	minRoundTripMicroseconds atomic.Uint32
 }
 
@@ -71,7 +70,7 @@ func (p *Pool) runStream(ctx context.Context, connection *Connection) error {
 	}
 	defer channel.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request](), creationTime: time.Now()}
+	client := &clientStream{pool: p, connection: connection, requests: newSendQueue[*storepb.Request]()}
 	group.Go(func() (err error) {
 		client.stream, err = storepb.NewStoreServiceClient(channel).Exchange(ctx, grpc.CallContentSubtype(codecName))
 		if err != nil {
@@ -108,7 +107,7 @@ func (s *clientStream) sendRequests(ctx context.Context) error {
 			batch.NeedsState, batch.NeedsEveryLoad, stateTime = true, s.pool.config.Local != nil, time.Now()
 		}
 		if isHeartbeat {
-			batch.HeartbeatNanoseconds = max(int64(time.Since(s.creationTime)), 1)
+			batch.HeartbeatNanoseconds = max(int64(s.connection.readClock()), 1)
 		}
 		batch.MinRoundTripMicroseconds = s.minRoundTripMicroseconds.Load()
 		if err := s.stream.Send(batch); err != nil {
@@ -170,7 +169,7 @@ func (s *clientStream) handleResponse(response *storepb.Response) {
 }
 
 func (s *clientStream) recordRoundTrip(batch *storepb.ResponseBatch) {
-	roundTrip := time.Since(s.creationTime) - time.Duration(batch.HeartbeatNanoseconds)
+	roundTrip := s.connection.readClock() - time.Duration(batch.HeartbeatNanoseconds)
 	// The first exchange may compete with those of all other workers.
 	isUncongested := !batch.RequiresGrants && !batch.HasQueuedReads && s.connection.GetState() != nil
 	if microseconds := uint32(roundTrip.Microseconds()); isUncongested {
