@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"sync"
@@ -130,4 +131,21 @@ func TestProvenanceIsCommittedWithTheEntryAndSurvivesARecode(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 	require.Equal(t, content.Provenance, entries[0].Provenance)
+}
+
+// The second node can commit and stays available, but reaches too few nodes for f+1 copies.
+func TestSmallPublishLeavesACoordinatorThatReachesTooFewNodes(t *testing.T) {
+	c := startCluster(t, 5)
+	links, nodes := c.controlPeerLinks(), c.listLeaderFirst()
+	stopNodes(nodes[4])
+	for _, peer := range nodes[2:4] {
+		links.cutLinks(nodes[1], peer)
+		links.cutLinks(peer, nodes[1])
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	for index := range 2 * len(nodes) {
+		_, _, err := c.client.Publish(ctx, newKey("a", index), newRandomBytes(100), false)
+		require.NoError(t, err)
+	}
 }

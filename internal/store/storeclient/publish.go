@@ -82,6 +82,8 @@ type publication struct {
 	upload        *upload.Upload
 	processIDs    [model.MaxNodeCount + 1]uint64
 	hasEpochEnded bool
+	// attemptCounts, indexed by node ID, counts the attempts that ended at each coordinator.
+	attemptCounts [model.MaxNodeCount + 1]int
 }
 
 func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
@@ -123,10 +125,15 @@ func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {
 	}
 }
 
-// listMembersByKey puts the nodes that would end the epoch last.
+// listMembersByKey puts the nodes that would end the epoch last. Before them come the coordinators
+// of failed attempts, because a node that can commit may still reach too few others to store the object.
 func (p *publication) listMembersByKey() []transport.Member {
 	var current, reconnected []transport.Member
-	for _, member := range placement.RotateByKey(p.pool.GetMembers(), p.object.Key) {
+	members := placement.RotateByKey(p.pool.GetMembers(), p.object.Key)
+	slices.SortStableFunc(members, func(left, right transport.Member) int {
+		return p.attemptCounts[left.ID] - p.attemptCounts[right.ID]
+	})
+	for _, member := range members {
 		if p.isAfterEpoch(member) {
 			reconnected = append(reconnected, member)
 		} else {
@@ -150,7 +157,10 @@ func (p *publication) checkEpoch(member transport.Member, request *storepb.Reque
 
 // sendToCoordinator has one node write the shards. It returns nil if ctx ends first.
 func (p *publication) sendToCoordinator(ctx context.Context) *storepb.Response {
+	var coordinator model.NodeID
+	defer func() { p.attemptCounts[coordinator]++ }()
 	return p.pool.CallCoordinator(ctx, p.listMembersByKey, func(member transport.Member) *storepb.Request {
+		coordinator = member.ID
 		request := p.object.AddSeries(p.newRequest(storepb.Operation_PUBLISH))
 		request.Data, request.Checksum = p.object.Data, storepb.ComputeChecksum(p.object.Data)
 		request.ProcessId = member.GetLastState().GetProcessId()
