@@ -23,6 +23,8 @@ const (
 	minGain           = 1.5
 	maxLostTime       = 7 * stateRefreshInterval
 	inclusionDuration = time.Second
+	// minSaturatedGain replaces minGain for a node that cannot keep up, since the delay that it causes has no bound.
+	minSaturatedGain = 1.05
 	// A node gets no publishes while its storepb.NodeLoad.StallSeconds exceeds that of f+1 others by maxExtraStallSeconds.
 	maxExtraStallSeconds = 0.5
 	// idleBytesPerSecond is the lowest speed, so that all nodes of an idle store are equally fast.
@@ -115,11 +117,15 @@ func (t *availabilityTracker) updateSlowNodes(measured, silent model.NodeSet, fa
 	}
 	slices.Sort(stateAges)
 	slower, gain := placement.FindSlowNodes(speeds, faultTolerance, minGain)
+	limiting, limitingGain := placement.FindSlowNodes(speeds, faultTolerance, minSaturatedGain)
 	for _, node := range measured.ListIDs() {
 		history := &t.nodes[node]
 		lostRatio := -float64(maxLostTime) / float64(inclusionDuration)
 		if slower.Contains(node) {
 			lostRatio = 1 - (minGain*minGain)/(gain*gain) // A gain of 1.6 acts after 2.3 s, and one of 3 after 0.4 s.
+		}
+		if limiting.Contains(node) && t.isSaturated(node) {
+			lostRatio = max(lostRatio, 1-1/min(limitingGain, minGain))
 		}
 		history.lostTime = max(history.lostTime+time.Duration(lostRatio*float64(stateRefreshInterval)), 0)
 		// A commit needs f+1 nodes, so a delay that one of the first f+1 has too is congestion.
@@ -131,6 +137,13 @@ func (t *availabilityTracker) updateSlowNodes(measured, silent model.NodeSet, fa
 		}
 	}
 	return slow
+}
+
+// isSaturated reports whether writes queue at node. Uploads cancel those of a node that is left out, so its queue stays short.
+func (t *availabilityTracker) isSaturated(node model.NodeID) bool {
+	load := t.nodes[node].lastState.GetLoad()
+	return float64(load.GetQueueSeconds()) > model.SaturationDelay.Seconds() ||
+		(t.current.Slow.Contains(node) && load.GetWriteSeconds() > maxPromptWriteSeconds)
 }
 
 // estimateSpeed counts what all nodes receive for the consensus toward the leader, whose link carries it.

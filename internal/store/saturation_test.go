@@ -257,6 +257,22 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 	})
 }
 
+// The store carries 60% of fullRoofline with the follower, and 80% without it.
+func TestModeratelySlowFollowerIsLeftOutOnlyWhileItIsTheLimit(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = 30
+		f.startWorkers()
+		f.listLeaderFirst()[1].port.host.setRate(0.6 * fleetLinkBytesPerSecond)
+		f.offerLoad(0.8 * fullRoofline)
+		f.measurePhase("fault", warmupDuration)
+		goodput := f.measurePhase("left out", measurementInterval).goodput
+		assert.GreaterOrEqual(t, goodput, minRooflineRatio*(fullDataShardCount-1)*fleetLinkBytesPerSecond)
+		f.offerLoad(normalLoadRatio * fullRoofline)
+		f.measurePhase("recovery", recoveryTimeout)
+		f.measurePhase("included", time.Second).checkDataShardCount(t, fullDataShardCount)
+	})
+}
+
 func TestPausedNodeCausesNoLatePublish(t *testing.T) {
 	t.Parallel()
 	for index, name := range []string{"leader", "follower"} {
@@ -291,13 +307,10 @@ func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
 		f.measurePhase("busy", 8*time.Second).checkDataShardCount(t, fullDataShardCount)
 		stopNodes(nodes[1:5]...)
 		f.measurePhase("fault", 2*time.Second)
-		// One measurementInterval has only 50 commits, so the uploads in progress at its ends shift the rate by up to 10%.
 		const minGoodput = minRooflineRatio * linkBytesPerSecond
 		firstGoodput := f.measurePhase("overload", measurementInterval).goodput
+		assert.GreaterOrEqual(t, firstGoodput, minGoodput)
 		assert.GreaterOrEqual(t, (firstGoodput+2*f.measurePhase("overload", 2*measurementInterval).goodput)/3, minGoodput)
 		assert.Equal(t, term, nodes[0].getCounter("playhead_consensus_term"))
-		if firstGoodput < minGoodput {
-			knownbug.Report(t, fmt.Errorf("the goodput of the first interval is %.0f B/s, expected %.0f", firstGoodput, minGoodput))
-		}
 	})
 }
