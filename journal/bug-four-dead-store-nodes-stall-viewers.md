@@ -1,24 +1,26 @@
-# Open: with four of nine store nodes dead, admitted viewers stall
+# Partly fixed: with four of nine store nodes dead, admitted viewers stall
 
-**Found by** a run on 800 workers (reference-archive.md), and now reproduced on one machine: nine nodes with links of 16 Mbit/s, 70 viewers,
+**Found by** a run on 800 workers (reference-archive.md), and reproduced on one machine: nine nodes with links of 16 Mbit/s, 70 viewers,
 segments of 100 KB, and four nodes killed after 12 s. Without the kills, no wait is late.
 
-**Symptom.** In 40 s, 303 waits were late, an admitted viewer's seek took 9 s, and viewers rebuffered 9% of the time. Sessions were suspended after about 20 s.
+**Symptom.** Newcomers and far work waited, as they should. But about 20 s after the loss, most playing viewers stalled together, also those whom the links could carry.
 
-**Cause.** k falls from 5 to 1, so the store takes 2 MB/s where the admitted sessions need 3.4. Some must stop. The ledger suspends sessions only while
-a scheduler's queue is late, but this work has been claimed, and waits in the workers' publish queues. Its estimate of the store's rate also falls only over seconds.
+**Cause.** k falls from 5 to 1, so the store takes 2 MB/s where the admitted sessions need 3.4. Some must stop. The ledger suspended sessions after 3 s of a late queue.
+In one trace, it knew of the excess 5 s after the loss, and urgent work was blocked after 12 s. That work waited in the store, so the queue was late only
+after 17 s, and the suspension came after 20 s. By then the viewers had played their ready segments.
 
-**Attempt, not kept.** `suspendExcess` also acted while publishes queued and the charges exceeded 1.5 times the store's rate.
+**Fix.** Blocked urgent work counts as a lag. The 3 s count while the store is saturated and the charges exceed 1.5 times its rate, so sessions are suspended
+as soon as there is a lag. Until then nobody is, since the nodes may return.
 
-| One run of 90 s each, on shared cores | Late waits | Viewers that stalled | Rebuffering | Longest seek of an admitted viewer |
+| Three runs of 60 s each, on shared cores | Late waits | Viewers that stalled | Most in one interval of 5 s | Rebuffering |
 |---|---|---|---|---|
-| Unchanged | 470 | 49 | 21.7% | 41 s |
-| With the attempt | 364 | 31 | 21.7% | 57 s |
+| Before | 340-373 | 51-54 | 42-46 | 17.1-18.0% |
+| After | 238-275 | 25-32 | 18-21 | 13.5-14.6% |
 
-In two runs of 40 s, late waits fell to 168 but rebuffering rose to 13%. The one run of the store overload script with the attempt failed narrowly, on those
-shared cores, and was not compared. The suspension still came about 6 s after the loss.
+**Failed attempt.** Suspending 3 s after the excess, without a lag, gave 21.7% rebuffering in 90 s, as without it.
 
-**Not tried.** Taking the new rate from k at once needs a link's rate, which nodes measure only while publishes queue. No admission rule can serve all playing
-viewers unless the links are sized for k = 1.
+**Cost.** The suspended viewers stall about 5 s sooner. The longest seek of a viewer who had been admitted rose from 26 to 36 s.
 
-**Test.** `four_dead_store_nodes` in e2e/knownbugs/timing: 240 late waits and 7.3% rebuffering, and none with `--control`.
+**Open.** The links carry 40 of the 70 viewers, so no order of work avoids all stalls in a lasting loss. Each survivor needs a whole copy for a segment to outlive f further losses.
+
+**Tests.** `TestLossOfStoreCapacitySuspendsSessionsAsSoonAsUrgentOutputIsBlocked`. `four_dead_store_nodes` in e2e/knownbugs/timing counts the stalls of suspended viewers too, and still fails.

@@ -112,7 +112,7 @@ type Conditions struct {
 
 // Tick must be called every claim.TickInterval.
 func (l *Ledger) Tick(conditions Conditions) {
-	l.conditions, l.own.IsLagging = conditions, conditions.IsLagging
+	l.conditions, l.own.IsLagging = conditions, conditions.IsLagging || l.isOutputBlocked
 	sums, capacity := l.sumSchedulers(), conditions.Capacity
 	if capacity[Workers] == 0 && !l.HasHadCapacity() {
 		return // Sessions that arrive before the first worker are no overload.

@@ -20,8 +20,13 @@ func (l *Ledger) revokeProvisionalAdmissions() {
 func (l *Ledger) suspendExcess(charged Load) {
 	switch l.excessTicks++; {
 	case l.excessTicks < holdTicks:
-		if !l.isAnySchedulerLagging() || l.capacity[Workers] == 0 || charged.isWithin(l.capacity.Scale(maxAdmittedLoad)) {
+		// An excess of the store is known while the viewers still play their ready segments. All would stall during a later hold.
+		exceedsStore := l.IsStoreSaturated() && charged[Store] > maxAdmittedLoad*l.capacity[Store]
+		switch isLagging := l.isAnySchedulerLagging(); {
+		case l.capacity[Workers] == 0, charged.isWithin(l.capacity.Scale(maxAdmittedLoad)), !isLagging && !exceedsStore:
 			l.excessTicks = 0
+		case !isLagging:
+			l.excessTicks = min(l.excessTicks, holdTicks-2) // The next Tick checks for a lag again.
 		}
 	case l.excessTicks == holdTicks:
 		l.keptShare = 1
