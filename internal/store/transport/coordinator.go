@@ -31,10 +31,15 @@ func (p *Pool) WaitUntilWritable(ctx context.Context) (*View, error) {
 	}
 }
 
-// keepsCoordinator reports whether a request stays with node. During an election no node is
+func (v *View) selectCoordinator(candidates []Member) Member {
+	coordinators := v.getCoordinators()
+	return candidates[max(slices.IndexFunc(candidates, func(member Member) bool { return coordinators.Contains(member.ID) }), 0)]
+}
+
+// keepsCoordinator reports whether a request stays with node without a new selection. During an election no node is
 // writable. The request then stays, and commits as soon as there is a leader.
-func (v *View) keepsCoordinator(node model.NodeID) bool {
-	return v.Reachable.Contains(node) && (v.Writable == 0 || v.getCoordinators().Contains(node))
+func (v *View) keepsCoordinator(node model.NodeID, isWrite bool) bool {
+	return v.Reachable.Contains(node) && (v.Writable == 0 || (isWrite && v.getCoordinators().Contains(node)))
 }
 
 // CallCoordinator sends a request to the first of listCandidates that can commit, and returns its response, or nil if
@@ -58,13 +63,11 @@ func (p *Pool) CallCoordinator(
 	completed := make(chan *Call, len(calls))
 	for isWrite := false; ctx.Err() == nil; {
 		view := p.GetView()
-		if current != nil && (!view.keepsCoordinator(model.NodeID(current.Offset)) || (!isWrite && view.Writable != 0)) {
+		if current != nil && !view.keepsCoordinator(model.NodeID(current.Offset), isWrite) {
 			cancelCurrent()
 		}
 		if current == nil && view.Writable != 0 {
-			candidates, coordinators := listCandidates(), view.getCoordinators()
-			index := slices.IndexFunc(candidates, func(member Member) bool { return coordinators.Contains(member.ID) })
-			member := candidates[max(index, 0)]
+			member := view.selectCoordinator(listCandidates())
 			request := newRequest(member)
 			if request == nil {
 				return nil
