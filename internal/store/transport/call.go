@@ -73,8 +73,11 @@ func (c *Connection) selectFirstMessageLocked(started *Call, request *storepb.Re
 	}
 }
 
-// Cancel withdraws the call if it still waits for a grant. The call completes in any case.
+// Cancel withdraws the call if it still waits for a grant. The call completes in any case. c may be nil.
 func (c *Call) Cancel() {
+	if c == nil {
+		return
+	}
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
 	if c.isCancellable && c.connection.requests != nil {

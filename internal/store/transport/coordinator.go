@@ -53,18 +53,13 @@ func (p *Pool) CallCoordinator(
 	// calls holds the unanswered call of each node. current is one of them, or nil.
 	var calls [model.MaxNodeCount + 1]*Call
 	var current *Call
-	cancelCurrent := func() {
-		if current != nil {
-			current.Cancel()
-			current = nil
-		}
-	}
-	defer cancelCurrent()
+	defer func() { current.Cancel() }()
 	completed := make(chan *Call, len(calls))
 	for isWrite := false; ctx.Err() == nil; {
 		view := p.GetView()
 		if current != nil && !view.keepsCoordinator(model.NodeID(current.Offset), isWrite) {
-			cancelCurrent()
+			current.Cancel()
+			current = nil
 		}
 		if current == nil && view.Writable != 0 {
 			member := view.selectCoordinator(listCandidates())

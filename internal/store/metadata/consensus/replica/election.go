@@ -26,6 +26,8 @@ const (
 	maxCampaignBackoff = 5
 	// slowWriteTicks is the duration of a log write after which a leader transfers leadership.
 	slowWriteTicks = ticksPerSecond / 4
+	// stallFactor times the duration of the previous write tells a stall from disks that are all slow.
+	stallFactor = 4
 )
 
 // electionTimer replaces Raft's own, which draws from crypto/rand and spreads
@@ -140,14 +142,26 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 	}
 }
 
-// transferLeadershipIfNeeded acts when the node shuts down or is being removed, or when a majority
-// has synced entries for which the leader's own disk is still stalled.
+// isLeaderStalled reports whether followers have synced entries for which this leader's disk is still stalled.
+// One follower suffices after a longer time, because the leader may be cut off from the rest of their majority.
+func (v *voter) isLeaderStalled() bool {
+	writeTicks, syncedIndex := v.tick-v.writer.startTick, v.Storage.Log.GetMetadata().Last.Index
+	if !v.writer.isBusy || writeTicks < slowWriteTicks {
+		return false
+	}
+	followerIndex := v.raft.BasicStatus().GetCommit()
+	if writeTicks >= max(leaderTimeoutTicks, stallFactor*v.writer.lastWriteTicks) {
+		v.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			followerIndex = max(followerIndex, progress.Match)
+		})
+	}
+	return followerIndex > syncedIndex
+}
+
+// transferLeadershipIfNeeded acts when the node shuts down or is being removed, or when its disk is stalled.
 func (v *voter) transferLeadershipIfNeeded() {
-	status := v.raft.BasicStatus()
-	isStalled := v.writer.isBusy && v.tick-v.writer.startTick >= slowWriteTicks &&
-		status.GetCommit() > v.Storage.Log.GetMetadata().Last.Index
 	isLeaving := v.isDraining || v.state.DrainingNodes.Contains(v.ID)
-	if !isLeaving && !isStalled {
+	if !isLeaving && !v.isLeaderStalled() {
 		return
 	}
 	v.transferLeadership(func(id model.NodeID) bool {

@@ -22,6 +22,8 @@ type logWriter struct {
 	isCommitDue bool
 	isBusy      bool
 	startTick   int
+	// lastWriteTicks is the duration of the latest finished write.
+	lastWriteTicks int
 }
 
 func (w *logWriter) appendEntries(entries []*raftpb.Entry) {
@@ -54,13 +56,15 @@ func (r *Replica) startWrite() (hasRunCallbacks bool) {
 		return false
 	}
 	update, callbacks, needsWrite := w.next, w.callbacks, w.needsWrite(log.GetMetadata().HardState)
-	*w = logWriter{next: raftlog.Update{HardState: update.HardState}, isBusy: needsWrite, startTick: r.tick}
+	*w = logWriter{
+		next: raftlog.Update{HardState: update.HardState}, isBusy: needsWrite, startTick: r.tick, lastWriteTicks: w.lastWriteTicks,
+	}
 	if !needsWrite {
 		runCallbacks(callbacks)
 		return len(callbacks) > 0
 	}
 	r.Environment.StartJob(func() error { return log.Save(update) }, func() {
-		w.isBusy = false
+		w.isBusy, w.lastWriteTicks = false, r.tick-w.startTick
 		runCallbacks(callbacks)
 	})
 	return false

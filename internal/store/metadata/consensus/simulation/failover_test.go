@@ -56,6 +56,25 @@ func TestCommitsResumeAfterFailureOfLeaderAndMinority(t *testing.T) {
 	}
 }
 
+// No majority can sync an entry without the leader.
+func TestStalledLeaderThatReachesOneFollowerHandsOver(t *testing.T) {
+	for seed := range *seedCount/10 + 1 {
+		var duration time.Duration
+		_, violation := simulate(seed, 3, discardLogger, func(sim *cluster) {
+			nodes := sim.listNodesFromLeader()
+			sim.blockLinks(model.NewNodeSet(nodes[0].id), model.NewNodeSet(nodes[1].id))
+			sim.blockLinks(model.NewNodeSet(nodes[1].id), model.NewNodeSet(nodes[0].id))
+			sim.runFor(time.Second)
+			startTime := sim.now
+			nodes[0].diskStallEndTime = time.Hour
+			sim.commitBarrier(nodes[2])
+			duration = sim.now - startTime
+		})
+		require.NoError(t, violation)
+		require.Less(t, duration, time.Second)
+	}
+}
+
 func TestReturningFollowerCausesNoElection(t *testing.T) {
 	sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
 		nodes := sim.listNodesFromLeader()
