@@ -289,6 +289,22 @@ func TestPausedNodeCausesNoLatePublish(t *testing.T) {
 	}
 }
 
+// The leader's heartbeats still arrive, so no follower's timeout expires.
+func TestLeaderThatCannotReceiveCausesNoLatePublish(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.workerCount = 30
+		f.startWorkers()
+		f.offerLoad(normalLoadRatio * fullRoofline)
+		f.measurePhase("healthy", time.Second+rand.N(time.Second))
+		f.listLeaderFirst()[0].port.host.setLinks(&simulatedLink{idleTime: time.Now().Add(testTimeout)}, &simulatedLink{})
+		latency := f.measurePhase("fault", 3*time.Second).getLatency(100)
+		require.Less(t, latency, workerMaxPublishAge)
+		if latency >= maxTimelyLatency {
+			knownbug.Report(t, fmt.Errorf("a publish took %v, expected less than %v", latency, maxTimelyLatency))
+		}
+	})
+}
+
 // One 1080p shard takes 20 ms on these links, and one whole copy 100 ms.
 func TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection(t *testing.T) {
 	const linkBytesPerSecond = 12.5e6
