@@ -15,8 +15,10 @@
 | A seek in Chromium shows a neighbouring frame | Eight seeks in an original with B-frames at 2 fps | Four showed the previous frame. See bug-seek-shows-neighbouring-frame.md |
 | hls.js places segments of `--b-frames` two frames late | Four seeks at 25 fps | Each showed the right frame. Seeks to a segment boundary were not tried |
 | Firefox draws a full-range original to a canvas as limited range | Grey 40, in a window of Firefox 153 under Xvfb, as an original in hls.js and as the plain source file | Both have 40 on the screen and 28 on a canvas. In limited range, and on Chromium's canvas, both have 40. So only the browser's canvas is at fault, and no viewer sees it |
+| Skipped blocks in a still scene show an earlier frame | A still 720p picture in which only a frame number of 128x16 pixels changes | Did not occur: all 500 frames of both renditions had their own number |
+| AVI files differ from their source | 16 video encodings with eight audio encodings, in 32 files, half of them without an index | 19 were exact. Nine are one frame late, as is a sequential decode: the muxer has inserted an empty chunk for the priming of MP3 or AAC. Four of Xvid with packed B-frames are within one frame of a sequential decode |
 
-Not tried again: skipped blocks in a still scene, which had 46 dB against the right frame.
+For the stores of earlier releases, see bug-known-limits-of-upgrades.md.
 For segments of two x264 versions in a browser, see bug-mixed-x264-stops-firefox.md.
 
 A tester's lead that H.264 with pauses in AVI and WMV, and AAC in a cut AVI file, differ from a sequential decode did not repeat: nine seeks in each of five

@@ -66,4 +66,3 @@ None of these was run again.
 | A source comparison delays its own title's next segment | A large warm title. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
 | A store node at 55 to 80% of the others' speed sets the pace, and a leader that cannot receive stops commits for 1.56 s | A run that shows whether a wait becomes late. The README lists the related misses on saturated links |
 | Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | A reproduction |
-| video.js played on after a seek in one original of slides | A browser run |

@@ -37,3 +37,13 @@ func TestEmbeddedSubtitlesInAnAmbiguousEncodingPlayOrHaveNoTrack(t *testing.T) {
 	}
 	expectSymptom(t, err != nil, "segment 0 fails: %v", err)
 }
+
+func TestReviewSeparatesAnOriginalWithTheFixedTimescale(t *testing.T) {
+	t.Parallel()
+	title := newTestTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=128x96:d=4 -c:v libx264 -g 50"))
+	title.encoder.copyLimits.KeepsFixedTimescale = true
+	require.NotNil(t, probeWithCopies(t, title).Manifest.FindTrack(segment.TrackOriginal))
+	title.encoder.copyLimits.KeepsFixedTimescale, title.Manifest.RevisionLag = false, segment.ProbeRevision-1
+	reviewed, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
+	expectSymptom(t, err == nil && !reviewed.Manifest.Original.IsStandalone, "one playlist lists variants with two timescales")
+}
