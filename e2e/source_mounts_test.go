@@ -153,6 +153,28 @@ func TestDiskOfAFormerHostNameHidesNoDeletion(t *testing.T) {
 	n.requireStatuses(paths, http.StatusNotFound, "deleted")
 }
 
+func TestGatewayThatStartsWithoutARecordedMountReportsIt(t *testing.T) {
+	t.Parallel()
+	n := newMountNamespace(t)
+	n.runScript(fmt.Sprintf(`mkdir -p archive/disk archive/new disk manifests manifest-disk; cp film.mp4 disk
+		%[1]q keygen key; %[1]q seal -i key film.mp4 archive/film.playhead; mv archive/film.playhead manifest-disk
+		mount --bind disk archive/disk; mount --bind manifest-disk manifests`, playheadPath))
+	arguments := []string{"--identity", filepath.Join(n.directory, "key"), "--manifests", filepath.Join(n.directory, "manifests")}
+	n.restartCluster(arguments...)
+	for _, id := range []string{"film.playhead", segment.EncodeTitleID("disk/film.mp4")} {
+		n.requireStatuses([]string{"/v1/titles/" + id}, http.StatusOK, "mounted")
+		n.waitForMountRecords(n.cluster.Gateways[0], id, 1)
+	}
+	require.NoError(t, n.cluster.Stop())
+	n.cluster = nil
+	n.runScript("umount archive/disk manifests")
+	n.restartCluster(arguments...)
+	waitForStatusText(t, n.cluster, "since its file system was unmounted")
+	n.runScript("mount --bind manifest-disk manifests")
+	n.requireStatuses([]string{"/v1/titles?listing_id=2&directory=disk/"}, http.StatusBadGateway, "unmounted")
+	n.requireStatuses([]string{"/v1/titles?listing_id=2&directory=new/"}, http.StatusOK, "empty")
+}
+
 // restartWithoutQuorum restarts the gateway beside a store that serves reads and cannot commit. It calls changeSource meanwhile.
 func restartWithoutQuorum(t *testing.T, cluster *localcluster.Cluster, changeSource func()) {
 	for _, name := range append([]string{"gateway-0"}, storeNames...) {

@@ -6,6 +6,6 @@
 - **Fix:** that name ends in `.playhead`, and the error names the flag. The response was `isolated` 17 s after the unmount.
 - **Cost:** one more look-up every 5 s.
 - **Regression,** found by a tester (a model): a directory that had no manifest yet made the status `degraded`. A failure now counts only after the
-  gateway has read the manifests once. A gateway that starts without the mount cannot tell the two apart, and is not isolated.
-  That stays open, as `TestGatewayThatStartsWithoutItsManifestsIsIsolated`. Comparing its result with those of other gateways was not tried.
-- **Test:** `TestUnmountedManifestsMakeTheSourceUnreadable`.
+  gateway has read the manifests once. It also counts if the store's [log of mounts](bug-unmounted-disk-counts-as-deletion.md) has that
+  directory, which covers a gateway that starts without the mount, once any gateway has opened a title from it.
+- **Tests:** `TestUnmountedManifestsMakeTheSourceUnreadable`, and `TestGatewayThatStartsWithoutARecordedMountReportsIt` in e2e.

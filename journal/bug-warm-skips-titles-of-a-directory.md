@@ -17,6 +17,9 @@
 The first fix took an empty `--manifests` directory for an unmounted one, and encoded nothing. A missing directory is now judged by the nearest
 one that exists: `TestDirectoryThatAnEmptyLocationLacksIsReadable`.
 
-**Open.** A subdirectory whose disk was not mounted when the gateway started still passes, because it looks like any new directory. Failing every
+A disk that was unmounted before the gateway started is recognized by the store's [log of mounts](bug-unmounted-disk-counts-as-deletion.md), which
+gateways cache: `TestGatewayThatStartsWithoutARecordedMountReportsIt` in e2e.
+
+**Open.** Such a disk still passes if no title was ever requested from it, because it looks like any new directory. Failing every
 directory that has never held a file was tried and undone: a tester (a model) showed that one empty directory made `warm` retry for 60 s and exit with 1.
 `TestWarmListingFailsForADiskThatWasNeverMounted` is expected to fail.

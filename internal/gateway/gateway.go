@@ -114,7 +114,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	contacts := startContacts(componentContext, &components, config.Store, router, workers, group)
 	contacts.GetSourceLinkContext = startConnectivity(componentContext, &components, httpapi.ErrNoSource,
 		newSourceLinkCheck(componentContext, monitor.IsSourceReadable, router.GetStatus))
-	go monitor.WatchSource(componentContext, config.Catalog)
+	go monitor.WatchSource(componentContext, config.Catalog, resolver.LoadMountPoints)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
 	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })
 	defer startReports(router, monitor)()

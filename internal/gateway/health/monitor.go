@@ -35,7 +35,8 @@ type Monitor struct {
 }
 
 // WatchSource tests catalog until ctx is done. A hung mount can keep it from returning.
-func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog) {
+// loadMountPoints is titles.Resolver.LoadMountPoints.
+func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog, loadMountPoints func(context.Context) error) {
 	m.mutex.Lock()
 	m.stalls, _ = catalog.(source.StallReporter)
 	m.mutex.Unlock()
@@ -48,6 +49,11 @@ func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog) {
 			err = lookUpAbsentTitle(checkContext, catalog, absentTitleName)
 		}
 		timer.Stop()
+		// An empty --manifests is a fault if a gateway has recorded a mount there.
+		if inspector, isInspector := catalog.(source.DirectoryInspector); isInspector && !hasReadManifests && err == nil {
+			_ = loadMountPoints(ctx) // An outage of the store is no fault of the source.
+			err = inspector.CheckDirectory(ctx, "")
+		}
 		cancel()
 		m.setSourceError(err)
 	}

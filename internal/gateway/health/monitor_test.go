@@ -2,7 +2,6 @@ package health
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
@@ -36,7 +34,7 @@ func TestUnmountedManifestsMakeTheSourceUnreadable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var monitor Monitor
 		var catalog overlayCatalog
-		go monitor.WatchSource(t.Context(), &catalog)
+		go monitor.WatchSource(t.Context(), &catalog, nil)
 		for _, step := range []struct{ hasManifests, isReadable bool }{{false, true}, {true, true}, {false, false}} {
 			catalog.hasManifests.Store(step.hasManifests)
 			time.Sleep(2 * sourceCheckInterval)
@@ -52,17 +50,4 @@ func TestHealthCheckOfAnArchiveNamesItsEmptyManifests(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, lookUpAbsentTitle(t.Context(), catalog, absentTitleName))
 	require.ErrorContains(t, lookUpAbsentTitle(t.Context(), catalog, absentTitleName+sealed.ManifestExtension), "--manifests")
-}
-
-// A bare mount point equals a directory without a manifest, so a fix must give the monitor other evidence.
-func TestGatewayThatStartsWithoutItsManifestsIsIsolated(t *testing.T) {
-	var symptom error
-	synctest.Test(t, func(t *testing.T) {
-		var monitor Monitor
-		go monitor.WatchSource(t.Context(), &overlayCatalog{})
-		if time.Sleep(2 * sourceCheckInterval); monitor.IsSourceReadable() {
-			symptom = errors.New("the source counts as readable with a bare mount point as --manifests")
-		}
-	})
-	knownbug.Expect(t, symptom)
 }

@@ -44,6 +44,11 @@ func (s *server) listTitles(c *call) error {
 	case len(query.ListingID) > maxListingIDBytes:
 		err = problem.Errorf(codeInvalidRequest, "listing_id has more than %d bytes", maxListingIDBytes)
 	case query.Text != "" || c.query.Has("directory"):
+		if query.ListingID != "" {
+			if err := s.Titles.LoadMountPoints(c.getContext()); err != nil {
+				return err
+			}
+		}
 		page, err = s.TitleIndex.FindPage(c.getContext(), query)
 	default:
 		page.Titles, page.NextCursor, err = s.Catalog.List(c.getContext(), query.Cursor, query.Limit)

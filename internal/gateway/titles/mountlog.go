@@ -9,8 +9,10 @@ import (
 
 	"github.com/dimora/playhead/internal/credential/keycheck"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/mounts"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -83,6 +85,19 @@ func (r *Resolver) listLoggedMounts(ctx context.Context) (mounts []source.Mount,
 		}
 	}
 	return mounts, err
+}
+
+// LoadMountPoints lets the catalog recognize the empty mount point of a disk that was unmounted before this process started.
+func (r *Resolver) LoadMountPoints(ctx context.Context) error {
+	if r.mounts == nil {
+		return nil
+	}
+	logged, err := r.listLoggedMounts(ctx)
+	if err != nil && !errors.Is(err, errMountLogFull) && !errors.Is(err, storeview.ErrPurged) {
+		return problem.Errorf(problem.Busy, "read the recorded mounts from the store: %w", err)
+	}
+	mounts.AddKnownPoints(logged)
+	return nil
 }
 
 // logMounts succeeds once the log has all of mounts, or proves nothing.

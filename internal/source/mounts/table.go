@@ -2,6 +2,7 @@
 package mounts
 
 import (
+	"net/url"
 	"os"
 	"path"
 	"regexp"
@@ -10,6 +11,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/dimora/playhead/internal/source"
 )
 
 const tablePath = "/proc/self/mountinfo"
@@ -72,7 +75,19 @@ func LoadTable() *Table {
 // maxKnownPoints bounds the memory on a host that keeps creating mount points.
 const maxKnownPoints = 100_000
 
-// WasUnmounted reports whether this process has seen a mount at absolutePath, which now has none.
+// AddKnownPoints makes WasUnmounted count the points of recorded, which other processes have seen.
+func AddKnownPoints(recorded []source.Mount) {
+	LoadTable()
+	watcher.Lock()
+	defer watcher.Unlock()
+	for _, mount := range recorded {
+		if point, err := url.PathUnescape(mount.Point); err == nil && watcher.knownPoints != nil {
+			watcher.knownPoints[point] = true
+		}
+	}
+}
+
+// WasUnmounted reports whether this process knows of a mount at absolutePath, which now has none.
 func WasUnmounted(absolutePath string) bool {
 	table := LoadTable()
 	watcher.Lock()
