@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -75,6 +78,19 @@ func TestAdminRequestsSurviveACutOfOneNode(t *testing.T) {
 			c.waitUntil(func() bool { return c.getStatus().SegmentCount == 0 }, "the status has the count of the newest index")
 		})
 	}
+}
+
+func TestLongAdminCallSurvivesASecondFailover(t *testing.T) {
+	runInVirtualTime(t, 3, func(*store.Config) {}, func(c *testCluster) {
+		attemptCount := 0
+		require.NoError(c.t, c.client.GetPool().CallWritableNode(c.ctx, func(storepb.AdminServiceClient) error {
+			if attemptCount++; attemptCount == 3 {
+				return nil
+			}
+			time.Sleep(11 * time.Second)
+			return status.Error(codes.Unavailable, "the node has restarted")
+		}))
+	})
 }
 
 func TestAuditWaitsOutABriefAbsenceOfAHolder(t *testing.T) {

@@ -45,7 +45,7 @@ func (p *Pool) callNodeUntil(ctx context.Context, member Member, call func(store
 }
 
 // CallWritableNode is CallNode for any member that can commit, preferably the leader. While no member can, or call
-// fails with codes.Unavailable, it retries on the others for failoverTimeout. So call must be idempotent.
+// fails with codes.Unavailable, it retries on the others until failoverTimeout after the first failure of each. So call must be idempotent.
 // After the loss of a majority it calls a member with the newest remaining index, so that an operator can list the damage.
 func (p *Pool) CallWritableNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
 	return p.callWithFailover(ctx, false, call)
@@ -100,7 +100,10 @@ func (p *Pool) callWithFailover(ctx context.Context, leavesSilentNode bool, call
 			if cancel(); code != codes.Unavailable && !isAbandoned {
 				return err
 			}
-			failureCounts[member.ID]++
+			// A long call can outlast the restarts of several nodes.
+			if failureCounts[member.ID]++; failureCounts[member.ID] == 1 && !leavesSilentNode {
+				deadline = time.Time{}
+			}
 		}
 		if deadline = cmp.Or(deadline, time.Now().Add(failoverTimeout)); time.Now().After(deadline) || backoff.Sleep(ctx) != nil {
 			return err
