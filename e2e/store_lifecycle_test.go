@@ -180,3 +180,31 @@ func TestWorkerAndGatewayStartWhileTheStoreServesOnlyReads(t *testing.T) {
 		}
 	}
 }
+
+func TestWarmWaitsForARestoredStoreThatCannotCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, buildFakeArguments("--restart=false")...)
+	backup := t.TempDir()
+	copyStores := func(source, destination string, startedNames []string) {
+		for _, name := range storeNames {
+			require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGTERM))
+		}
+		for _, name := range storeNames {
+			require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
+			runProgram(t, "cp", "-a", filepath.Join(source, name), destination)
+		}
+		for _, name := range startedNames {
+			_, err := cluster.StartNode(name)
+			require.NoError(t, err)
+		}
+	}
+	copyStores(cluster.DataDirectory, backup, storeNames)
+	runProgram(t, playheadPath, "warm", "synthetic-1", "--to=8s", "--renditions=720p", "--data-dir", cluster.DataDirectory)
+	copyStores(backup, cluster.DataDirectory, storeNames[:2])
+	waitForStatusText(t, cluster, "declare-lost 3")
+	demand := client.Demand{Title: "synthetic-1", Rendition: "720p", Windows: []client.Window{{Tier: client.TierBackground, EndSeconds: 8}}}
+	// warm repeats a request that fails.
+	if result, err := (&client.Client{BaseURL: cluster.Gateways[0]}).PutDemand(t.Context(), "warm", demand); err == nil {
+		require.Zero(t, result.ReadyUntilSeconds)
+	}
+}

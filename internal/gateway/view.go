@@ -41,6 +41,7 @@ func startView(
 		})
 	}
 	components.Go(func() { view.Run(ctx) })
+	view.MayBeRestored = watcher.MayBeRestored
 	components.Go(func() {
 		view.MonitorStore(ctx, func() bool { return isStoreReachable(ctx, config.Store) && watcher.IsCurrent() })
 	})

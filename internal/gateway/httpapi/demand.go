@@ -68,6 +68,11 @@ func (s *server) putDemand(c *call) error {
 	if result.Waiting.GetRetryDelay() > 0 {
 		closeAfterResponse(c.writer, c.request)
 	}
+	// warm exits on this value, whereas a player fetches the segments.
+	isBackground := len(document.Windows) == 1 && document.Windows[0].Tier == client.TierBackground
+	if isBackground && s.View.MayBeRestored != nil && s.View.MayBeRestored() {
+		result.ReadyUntilSeconds = 0
+	}
 	result.ReadyUntilSeconds = max(document.PositionSeconds, result.ReadyUntilSeconds)
 	s.counters.demandStatements.Add(1)
 	return c.writeJSON(&result)

@@ -65,6 +65,9 @@ type Counters struct {
 
 // View is safe for concurrent use.
 type View struct {
+	// MayBeRestored is storeclient.Watcher.MayBeRestored, or nil. It must be set before the first request.
+	MayBeRestored func() bool
+
 	Counters Counters
 
 	peers      Peers

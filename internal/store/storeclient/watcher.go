@@ -32,6 +32,8 @@ type Watcher struct {
 	outdated map[segment.TitleVersion]struct{}
 	// hasResponse means that the current stream has delivered a response.
 	hasResponse bool
+	// isBehind means that the latest response did not confirm position.
+	isBehind bool
 }
 
 type subscription struct {
@@ -107,6 +109,13 @@ func (w *Watcher) IsCurrent() bool {
 	return w.hasResponse && len(w.outdated) == 0
 }
 
+// MayBeRestored reports whether a restore may have undone events that were delivered, without an EventReset so far.
+func (w *Watcher) MayBeRestored() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !w.hasResponse || w.isBehind
+}
+
 // resendSubscriptions prepares for a stream that starts without subscriptions.
 func (w *Watcher) resendSubscriptions() {
 	w.mutex.Lock()
@@ -177,7 +186,7 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.hasResponse = true
+	w.hasResponse, w.isBehind = true, isBehind
 	return nil
 }
 
