@@ -82,3 +82,24 @@ func TestChangeOfTheRetentionPolicyEndsARunningPlan(t *testing.T) {
 		require.Less(c.t, int(c.getStatus().ColdTier.PackCount), titleCount*2/3)
 	})
 }
+
+func TestDrainLeavesSpaceForPublishesWhileMovesAreSlow(t *testing.T) {
+	runInVirtualTime(t, 3, configureColdTier(t.TempDir()), func(c *testCluster) {
+		// Metadata without a title ID never moves, which stands for a slow tier. It fills 60% of each node.
+		for index := range uint32(150) {
+			_, _, err := c.client.Publish(c.ctx, newKey("a", 0).Title.Key(segment.TrackSourceIndex, index), newRandomBytes(100_000), false)
+			require.NoError(c.t, err)
+		}
+		stopNodes(c.nodes...)
+		for _, node := range c.nodes {
+			node.config.RepairBytesPerSecond = 500_000
+		}
+		startNodes(c.nodes...)
+		c.waitHealthy()
+		require.NoError(c.t, c.client.SetDraining(c.ctx, []model.NodeID{3}, true))
+		time.Sleep(15 * time.Second)
+		for _, member := range c.client.GetPool().GetMembers()[:2] {
+			require.InDelta(c.t, 0.85, float64(member.GetState().ShardBytes)/hotCapacityBytes, 0.08)
+		}
+	})
+}

@@ -34,6 +34,8 @@ const (
 	// A move streams its pack, and holds one batch of objects in memory.
 	batchBytes, batchTableBytes = 2 << 20, 2 << 10
 	maxConcurrentMoves          = 16
+	// moveLimitInterval is the time without a failure after which a reduced limit of concurrent moves doubles.
+	moveLimitInterval = 30 * time.Second
 	// An upload may take minUploadTimeout, and uploadTimeoutPerByte for each byte.
 	minUploadTimeout     = 30 * time.Second
 	uploadTimeoutPerByte = 4 * time.Microsecond
@@ -57,11 +59,15 @@ type mover struct {
 	// packCount is that of the index, and rose last at lastPackTime.
 	packCount    uint64
 	lastPackTime time.Time
+	// moveLimit is the number of concurrent moves, since moveLimitTime.
+	moveLimit     int
+	moveLimitTime time.Time
 }
 
 func newMover(tier *Tier) *mover {
 	return &mover{
 		Tier: tier, watchRecords: rate.Sometimes{Interval: watchRecordInterval}, packCount: tier.index.GetState().ColdTier.PackCount,
+		moveLimit: maxConcurrentMoves,
 	}
 }
 
@@ -110,7 +116,23 @@ func (m *mover) moveExcess(ctx context.Context) error {
 	}
 	// The delay keeps the scans of a node that has nothing to move to half of a core.
 	delay := time.Since(startTime)
-	return cmp.Or(m.moveTitles(ctx, policy, worst.node, candidates), wait.Sleep(ctx, delay))
+	reachability := m.reachability.Load()
+	err = m.moveTitles(ctx, policy, worst.node, candidates)
+	m.updateMoveLimit(err != nil && reachability.Err() != nil)
+	return cmp.Or(err, wait.Sleep(ctx, delay))
+}
+
+// updateMoveLimit lowers moveLimit if wasInterrupted by a failed check of the marker. The uploads may have delayed that check.
+func (m *mover) updateMoveLimit(wasInterrupted bool) {
+	if wasInterrupted {
+		m.moveLimit, m.moveLimitTime = max(m.moveLimit/4, 1), time.Now()
+	} else if m.canRaiseMoveLimit() {
+		m.moveLimit, m.moveLimitTime = 2*m.moveLimit, time.Now()
+	}
+}
+
+func (m *mover) canRaiseMoveLimit() bool {
+	return m.moveLimit < maxConcurrentMoves && time.Since(m.moveLimitTime) > moveLimitInterval
 }
 
 // isPlanCurrent reports whether policy is still in force, and node still has an excess.
@@ -120,22 +142,22 @@ func (t *Tier) isPlanCurrent(policy *storepb.RetentionPolicy, node model.NodeID)
 		slices.ContainsFunc(t.listShortages(policy), func(s shortage) bool { return s.node == node })
 }
 
-func (t *Tier) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, node model.NodeID, candidates []candidate) error {
+func (m *mover) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, node model.NodeID, candidates []candidate) error {
 	var moves errgroup.Group
-	moves.SetLimit(maxConcurrentMoves)
+	moves.SetLimit(m.moveLimit)
 	for _, planned := range candidates {
-		if !t.ownsTitle(planned.title, t.Pool.GetColdTierNodes().Writable) {
+		if !m.ownsTitle(planned.title, m.Pool.GetColdTierNodes().Writable) {
 			continue
 		}
-		entries, err := t.listEntriesToMove(planned)
+		entries, err := m.listEntriesToMove(planned)
 		if err != nil {
 			return errors.Join(err, moves.Wait())
 		}
 		for _, packed := range splitEntries(entries, packBytes, packTableBytes) {
-			if ctx.Err() != nil || !t.isReachable() || !t.isPlanCurrent(policy, node) {
+			if ctx.Err() != nil || !m.isReachable() || !m.isPlanCurrent(policy, node) || m.canRaiseMoveLimit() {
 				return moves.Wait()
 			}
-			moves.Go(func() error { return t.movePack(ctx, packed) })
+			moves.Go(func() error { return m.movePack(ctx, packed) })
 		}
 	}
 	return moves.Wait()

@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +38,20 @@ func TestUploadIsVerifiedToItsLastByte(t *testing.T) {
 	require.NoError(t, putPack(func(data []byte) []byte { return data }))
 	require.ErrorContains(t, putPack(func(data []byte) []byte { return append(data[:len(data)-1], 0) }), "SHA-256")
 	require.ErrorContains(t, putPack(func(data []byte) []byte { return data[:len(data)-1] }), "799999 bytes")
+}
+
+func TestInterruptedMovesLowerTheirConcurrencyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mover{moveLimit: maxConcurrentMoves}
+		for _, expected := range []int{4, 1, 1} {
+			m.updateMoveLimit(true)
+			m.updateMoveLimit(false)
+			require.Equal(t, expected, m.moveLimit)
+		}
+		for _, expected := range []int{2, 4, 8, 16, 16} {
+			time.Sleep(moveLimitInterval + time.Second)
+			m.updateMoveLimit(false)
+			require.Equal(t, expected, m.moveLimit)
+		}
+	})
 }

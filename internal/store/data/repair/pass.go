@@ -32,6 +32,8 @@ const (
 	repairTimeout             = 10 * time.Second
 	// minStableTime keeps a node that fails intermittently from causing recodes that are degraded again.
 	minStableTime = 3 * time.Second
+	// maxTierOutage is the outage of the cold tier after which a drain no longer waits for its moves.
+	maxTierOutage = time.Minute
 )
 
 type defect uint8
@@ -85,6 +87,28 @@ func (p *pass) canImprovePlacements() bool {
 	return time.Since(p.lastUnavailableTime) >= minStableTime
 }
 
+// shouldWaitForMoves reports whether only a drain makes entry need a recode, which would take the space
+// that moves to the cold tier free for publishes.
+func (p *pass) shouldWaitForMoves(entry model.Entry) bool {
+	state := p.Consensus.GetIndex().GetState()
+	if p.Writer.Pool.GetView().HasWritableColdTier {
+		p.lastWritableTierTime = time.Now()
+	}
+	if state.DrainingNodes == 0 || time.Since(p.lastWritableTierTime) > maxTierOutage {
+		return false
+	}
+	policy := p.Writer.GetPolicy(state)
+	remaining := policy.Active
+	policy.Active |= state.DrainingNodes &^ state.LostNodes
+	if (remaining&^policy.NearlyFull).Len() > policy.FaultTolerance || !policy.IsDurable(entry) {
+		return false
+	}
+	if (remaining &^ policy.Full).Len() <= policy.FaultTolerance {
+		p.reportLackOfSpace()
+	}
+	return true
+}
+
 // findPlacementDefect returns noDefect unless this node is the repair owner of entry.
 func (r *Repairer) findPlacementDefect(entry model.Entry, policy placement.Policy) defect {
 	found := noDefect
@@ -129,7 +153,7 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 	if found == noDefect {
 		return
 	}
-	if (found == wastedSpace && !p.canImprovePlacements()) ||
+	if (found == wastedSpace && !p.canImprovePlacements()) || (found == tooFewHolders && p.shouldWaitForMoves(entry)) ||
 		waitForBytes(ctx, p.limiter, entry.Size) != nil || p.bytesInFlight.Acquire(ctx, int64(entry.Size)) != nil {
 		p.deferRepair(entry.Key, found)
 		return

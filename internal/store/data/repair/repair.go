@@ -58,8 +58,9 @@ type Repairer struct {
 
 	restoredCount, recodedCount, failedCount prometheus.Counter
 	// lastUnavailableTime belongs to the goroutine of Run.
-	lastUnavailableTime time.Time
-	suspectFileAdded    wait.Signal
+	lastUnavailableTime  time.Time
+	lastWritableTierTime time.Time
+	suspectFileAdded     wait.Signal
 	// hasFailedRead is set until the next probe of the disk.
 	hasFailedRead atomic.Bool
 
