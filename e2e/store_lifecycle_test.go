@@ -202,7 +202,8 @@ func TestWarmWaitsForARestoredStoreThatCannotCommit(t *testing.T) {
 	runProgram(t, playheadPath, "warm", "synthetic-1", "--to=8s", "--renditions=720p", "--data-dir", cluster.DataDirectory)
 	copyStores(backup, cluster.DataDirectory, storeNames[:2])
 	waitForStatusText(t, cluster, "declare-lost 3")
-	demand := client.Demand{Title: "synthetic-1", Rendition: "720p", Windows: []client.Window{{Tier: client.TierBackground, EndSeconds: 8}}}
+	windows := []client.Window{{Tier: client.TierBackground, EndSeconds: 8}}
+	demand := client.Demand{Title: "synthetic-1", Rendition: "720p", Windows: windows}
 	// warm repeats a request that fails.
 	if result, err := (&client.Client{BaseURL: cluster.Gateways[0]}).PutDemand(t.Context(), "warm", demand); err == nil {
 		require.Zero(t, result.ReadyUntilSeconds)

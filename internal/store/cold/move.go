@@ -142,7 +142,9 @@ func (t *Tier) isPlanCurrent(policy *storepb.RetentionPolicy, node model.NodeID)
 		slices.ContainsFunc(t.listShortages(policy), func(s shortage) bool { return s.node == node })
 }
 
-func (m *mover) moveTitles(ctx context.Context, policy *storepb.RetentionPolicy, node model.NodeID, candidates []candidate) error {
+func (m *mover) moveTitles(
+	ctx context.Context, policy *storepb.RetentionPolicy, node model.NodeID, candidates []candidate,
+) error {
 	var moves errgroup.Group
 	moves.SetLimit(m.moveLimit)
 	for _, planned := range candidates {

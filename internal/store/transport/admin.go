@@ -45,7 +45,8 @@ func (p *Pool) callNodeUntil(ctx context.Context, member Member, call func(store
 }
 
 // CallWritableNode is CallNode for any member that can commit, preferably the leader. While no member can, or call
-// fails with codes.Unavailable, it retries on the others until failoverTimeout after the first failure of each. So call must be idempotent.
+// fails with codes.Unavailable, it retries on the others until failoverTimeout after the first failure of each.
+// So call must be idempotent.
 // After the loss of a majority it calls a member with the newest remaining index, so that an operator can list the damage.
 func (p *Pool) CallWritableNode(ctx context.Context, call func(storepb.AdminServiceClient) error) error {
 	return p.callWithFailover(ctx, false, call)
