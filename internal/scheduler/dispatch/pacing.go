@@ -44,7 +44,8 @@ func (s *session) updatePacer() {
 	switch {
 	case rate == 0:
 		return
-	case s.pacer.admittedRate == 0 || s.account.GetState() != demand.Admitted:
+	// A request, which has no rate, can precede the first statement.
+	case s.pacer.admittedRate == 0 || s.account.GetState() != demand.Admitted || s.stage != demand.Playing:
 		s.pacer.admittedRate = rate
 	case rate != s.pacer.statedRate || s.isPaced() || s.pacer.exceedsAdmission() && s.table.ledger.IsNearCapacity():
 		s.pacer.confirmsAt = now + confirmationTime
