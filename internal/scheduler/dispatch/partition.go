@@ -99,7 +99,8 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 	}
 	computePenalty := func(cost time.Duration) float64 {
 		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft) +
-			float64(p.computeBurstExcess(first, cost)) + p.computeInterruptionPenalty(first, cost)
+			float64(p.computeBurstExcess(first, cost)) + p.computeInterruptionPenalty(first, cost) +
+			float64(p.computeOverrunLateness(first, time.Duration(margin*float64(cost))))
 	}
 	best := partition{last: units, count: 1}
 	best.totalCost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: units}, holder)
@@ -126,6 +127,17 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 		}
 	}
 	return best
+}
+
+// computeOverrunLateness returns the lateness of the cursor's segment if a claim takes twice cost, as one in a hundred does.
+// Only cost above that of a usual segment counts, because the parts of all segments would overload a lagging cluster.
+func (p *claimPlanner) computeOverrunLateness(first *cursor, cost time.Duration) time.Duration {
+	const usualWork = 1.3
+	if p.ledger.IsOverloaded() || p.ledger.IsNearCapacity() || p.isInitialBurst() {
+		return 0
+	}
+	lateness := 2*cost - max(first.entersAt-p.now, 0) - demand.MustDeadline
+	return max(min(lateness, 2*(cost-time.Duration(usualWork*p.costs.getUnitCost()))), 0)
 }
 
 // choosePart returns what holder should encode of the cursor's segment: a part, or the whole.
