@@ -10,12 +10,13 @@ A row with "simulated" has a new run. All others rest on the linked records, or 
 | A worker fails late in an encode | [Fixed](bug-late-worker-failure.md) in simulation. Open on two workers |
 | A silent gateway, or one that is off for 2 s | Fixed for [nginx, the player, `load`](bug-silent-gateway-misses-deadline.md) and the [Go client](bug-go-client-stays-on-failed-gateway.md). Open after a hold of 4 s. The two seeds with 3.44 s were not repeated |
 | Repair and growth delay must segments | [Did not recur](bug-repair-and-growth-delay-segments.md) with spare cores |
+| An admitted viewer becomes costlier | [Fixed](bug-raised-rate-stalls-everybody.md) for a higher rate or rendition |
 | `BANDWIDTH` is exceeded | [Fixed](bug-replacement-exceeds-bandwidth.md) |
 | `busy` for 5 s after a restore has undone a probe | [A new probe ends it](bug-restore-makes-health-failing.md) |
 
 ## Open, with a row in the README
 
-The four tests in bold are new. No fix was attempted for them beyond those in the linked files.
+The tests in bold are new. The linked files and [bug-costly-segments-run-whole](bug-costly-segments-run-whole.md) have the attempts at them.
 
 | Miss | Expected failure |
 |---|---|
@@ -23,7 +24,6 @@ The four tests in bold are new. No fix was attempted for them beyond those in th
 | Late segments at 89%: on 800 workers, around restarts of three roles, or with 10% of the workers paused at 80% | **`TestNoSegmentIsLateJustBelowCapacity`**. Simulated on 100 workers, three seeds have 8, 1 and 1 without a fault, and 1, 0 and 0 with the pause. With `--hardware fake` they have 1, 0 and 3 with the restarts, and none without. [Attempts](taking-over-parts.md) |
 | Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
 | Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
-| An admitted viewer becomes costlier | **`TestViewersWhoRaiseTheirRateStallNobodyElse`**. Simulated, all 32 viewers stall after 20 double their rate. [Suspending sooner was worse](admission-ledger.md) |
 | Long GOPs | `TestNoSegmentOfALongGOPIsLateBelowCapacity` |
 | Four of nine store nodes die under full load | `four_dead_store_nodes` |
 | A saturated gateway slows playing viewers | [Partly fixed](bug-saturated-gateway-rebuffers.md): `TestASurgeSuspendsNoStartedSession` |

@@ -10,7 +10,7 @@
 - **Second cause:** at 109%, a peak that was admitted whole never counted as an overload, because nobody waited. The rules for a short burst then applied
   without end: a third of the slot time went to parts, and none to runs.
 - **Second fix:** charges above 92% count as an overload once the must work of 30 s exceeds 92% too, and must runs then aim at 3 segments. 60 traces at 109%
-  rebuffer 0.065% instead of 0.82%, and the worst 0.83% instead of 5.0%. On 12 traces, only ending the burst rules left 0.57% of 0.95%. Runs of 5 gained nothing.
+  rebuffer 0.09% instead of 0.82%, and the worst 1.1% instead of 5.0%. On 12 traces, only ending the burst rules left 0.57% of 0.95%. Runs of 5 gained nothing.
 - **Open:** 11 of those 60 traces rebuffer over 0.1%, instead of 16. The ledger admits up to 106% of its estimates, because P4 covers
   a short peak, which looks the same at first. [admission-ledger](admission-ledger.md) has both alternatives.
   `TestAnAdmittedPeakThatLastsDoesNotStallPlayingViewers` is expected to fail.

@@ -8,5 +8,5 @@
 - **Cost:** more runs are cut in a burst. Not measured apart.
 - **Test:** that seed in `TestNoSegmentIsLateBelowCapacity`.
 
-**Open:** seed 30081, one of 200 further ones, has a wait of 3.04 s. A look-ahead claim of 1.9 s ends late in a burst, 5 s after the first play of a new cluster.
-No fix was tried. `TestNoSuspendedClaimIsLateInABurst` is expected to fail.
+Seed 30081, one of 200 further ones, had a wait of 3.04 s. A look-ahead claim of 1.9 s ended late in a burst, 5 s after the first play of a new cluster.
+It passes since [costly segments are split](bug-costly-segments-run-whole.md).

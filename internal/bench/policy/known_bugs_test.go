@@ -34,12 +34,6 @@ func TestNoSegmentOfASlowTitleIsLateBelowCapacity(t *testing.T) {
 	knownbug.Expect(t, findLateWaits(t, configs...))
 }
 
-func TestNoSuspendedClaimIsLateInABurst(t *testing.T) {
-	t.Parallel()
-	config, _ := buildShape(t, 30081, 0)
-	knownbug.Expect(t, findLateWaits(t, config))
-}
-
 func TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity(t *testing.T) {
 	t.Parallel()
 	config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: 2}, 100)

@@ -12,10 +12,13 @@ func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
 	for name, tested := range map[string]struct {
 		viewerCount, changedCount int
 		change                    trace.Line
+		// The last fastCount viewers start at rate 2. A request of every second one precedes its statement.
+		fastCount int
 	}{
-		"rate":                 {32, 20, trace.Line{Rate: new(2.0)}},
-		"rendition":            {34, 24, trace.Line{Rendition: "1080p"}},
-		"rate to 165% of load": {36, 30, trace.Line{Rate: new(2.0)}},
+		"rate":                  {32, 20, trace.Line{Rate: new(2.0)}, 0},
+		"rendition":             {34, 24, trace.Line{Rendition: "1080p"}, 0},
+		"rate to 165% of load":  {36, 30, trace.Line{Rate: new(2.0)}, 0},
+		"beside fast newcomers": {36, 10, trace.Line{Rate: new(2.0)}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -23,6 +26,9 @@ func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
 			var lines []trace.Line
 			for index := range tested.viewerCount {
 				lines = append(lines, createSession(index, float64(index), 400, index, 0)...)
+				if index >= tested.viewerCount-tested.fastCount {
+					lines[len(lines)-2].Rate = new(2.0)
+				}
 				if change := tested.change; index < tested.changedCount {
 					change.AtSeconds, change.Viewer = new(60.0), new(float64(index))
 					lines = append(lines, change)

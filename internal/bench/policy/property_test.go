@@ -22,8 +22,8 @@ var firstSeed = flag.Uint64("first-seed", 0, "seed of the first of those shapes"
 var seedCount = flag.Uint64("seeds", 8, "number of traffic shapes in TestNoSegmentIsLateBelowCapacity")
 
 // regressionSeeds have a run that a faster viewer needs (82, 903), a suspended run (22112),
-// and bursts at the limit of P4 (the others).
-var regressionSeeds = []uint64{82, 98, 118, 182, 713, 903, 907, 1284, 22112}
+// a costly segment that needs a split (30081), and bursts at the limit of P4 (the others).
+var regressionSeeds = []uint64{82, 98, 118, 182, 713, 903, 907, 1284, 22112, 30081}
 
 // A shape's traffic starts on an idle cluster at the end of the unscored period, so all of it is scored.
 const shapeStartSeconds, shapeEndSeconds = 10.0, 100.0
