@@ -8,7 +8,7 @@
   that session's claims are urgent only at the admitted pace, and are not split. Such sessions are also the first to be suspended.
 - **Result:** the others have no stall in those three cases. On a running cluster of 3 workers at 132% load, with the fake encoder, 5 viewers beside 7 faster ones
   had 14.5% rebuffering and 112 late waits before, and none after (one run each).
-- **Cost:** the faster viewers of the first case rebuffer 26% instead of 17%. Of 120 `arrivals` traces on 3 workers, 15 rebuffer over 1% instead of 13, with a mean of 0.48% instead of 0.46%.
+- **Cost:** the faster viewers of the first case rebuffer 26% instead of 17%. Of 120 `arrivals` traces on 3 workers, 13 rebuffer over 1% as before (5 of the first 12 instead of 4), with a mean of 0.48% instead of 0.46%.
 - **Regression,** found by repeating the traces of [bug-mild-overload](bug-mild-overload.md): if a request preceded a session's first statement, its initial rate counted
   as an increase. They rebuffered 0.26% instead of 0.10%. The admitted pace now follows the session until it has played.
 - **Limits:** a session that moves to another scheduler is admitted there at its current rate. Where the cluster was already full before 30 of 36 viewers

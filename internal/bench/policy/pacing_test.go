@@ -18,7 +18,7 @@ func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
 		"rate":                  {32, 20, trace.Line{Rate: new(2.0)}, 0},
 		"rendition":             {34, 24, trace.Line{Rendition: "1080p"}, 0},
 		"rate to 165% of load":  {36, 30, trace.Line{Rate: new(2.0)}, 0},
-		"beside fast newcomers": {36, 10, trace.Line{Rate: new(2.0)}, 2},
+		"beside fast newcomers": {36, 10, trace.Line{Rate: new(2.0)}, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

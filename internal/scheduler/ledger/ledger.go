@@ -138,7 +138,9 @@ func (l *Ledger) Tick(conditions Conditions) {
 	if isOverloaded {
 		l.revokeProvisionalAdmissions()
 	}
-	l.isOvercommitted = isOverloaded && !l.isWithinCapacity(l.sumSchedulers().Charged)
+	// A few seeks can exceed the capacity of a small cluster, whose sessions still fit.
+	charged := l.sumSchedulers().Charged
+	l.isOvercommitted = isOverloaded && !l.isWithinCapacity(charged) && !charged.isWithin(l.capacity.Scale(promisedLoad))
 	if isOverloaded && l.sumSchedulers().WaitingCount > 0 {
 		l.overloadTicks = min(l.overloadTicks+1, holdTicks)
 	} else {
