@@ -236,12 +236,19 @@ func (r *titleReader) decodeCaptions(
 	return cues, err
 }
 
-// checkCaptionMode finds roll-up captions of over two rows, whose text continues for 2*captionMargin without a mode command.
-func (r *review) checkCaptionMode(track *container.Excerpt) error {
+// inheritsRollUpMode reports whether stream selects over two rows, and has text for 2*captionMargin without a mode command.
+func (r *titleReader) inheritsRollUpMode(stream *media.Stream) (bool, error) {
+	if stream.Codec != subtitles.CodecCEA608 || r.data.Passages != nil {
+		return false, nil
+	}
+	track, err := r.listCaptionSamples(stream)
+	if err != nil {
+		return false, ignoreDamage(err)
+	}
 	var mode uint16
 	var modeTime time.Duration
 	var isInherited bool
-	_, err := r.current.searchCaptionPairs(track, 0, 1, func(instant time.Duration, pairs []uint16) bool {
+	_, err = r.searchCaptionPairs(track, 0, 1, func(instant time.Duration, pairs []uint16) bool {
 		index := slices.IndexFunc(pairs, isCaptionMode)
 		if index >= 0 && (mode == 0 || instant < modeTime+captionMargin) {
 			mode, modeTime = pairs[index], cmp.Or(modeTime, instant)
@@ -250,10 +257,7 @@ func (r *review) checkCaptionMode(track *container.Excerpt) error {
 		isInherited = index < 0 && mode != 0 && instant > modeTime+2*captionMargin && slices.Max(pairs) >= minTextPair
 		return isInherited || index >= 0
 	})
-	if isInherited && mode > rollUpTwoRows && mode <= rollUpFourRows {
-		return newDefect("captions were decoded without their mode command")
-	}
-	return classifyReviewError(err)
+	return isInherited && mode > rollUpTwoRows && mode <= rollUpFourRows, ignoreDamage(err)
 }
 
 // checkLongCaptions finds captions that outlast captionMargin. In a large source, it decodes only around gaps between samples.
@@ -265,8 +269,6 @@ func (r *review) checkLongCaptions(ctx context.Context) error {
 		track, err := r.current.listCaptionSamples(stream)
 		if err != nil {
 			return classifyReviewError(err)
-		} else if err := r.checkCaptionMode(track); err != nil {
-			return err
 		}
 		timeRanges := []media.TimeRange{{Stream: stream, Start: stream.Start, End: stream.End}}
 		if r.current.source.Size() > maxFullReviewBytes {

@@ -149,6 +149,9 @@ func (r *segmentReview) checkSubtitles(ctx context.Context) error {
 	isEmbedded := r.job.Track.Ordinal() < len(r.reader.data.Description.Subtitles)
 	isSuspect, err := r.lacksIndexedCues(bytes.Count(r.stored, []byte(" --> ")))
 	isSuspect = isSuspect || bytes.Contains(r.stored, []byte("&lt;"))
+	if err == nil && !isSuspect && isEmbedded && bytes.Contains(r.stored, []byte(" --> ")) {
+		isSuspect, err = r.reader.inheritsRollUpMode(r.reader.data.Description.Subtitles[r.job.Track.Ordinal()])
+	}
 	if err != nil || !isSuspect && (!isEmbedded || r.reader.source.Size() > maxSubtitleReviewBytes) {
 		return err
 	}

@@ -229,8 +229,34 @@ func TestRollUpCaptionsWithOneModeCommandKeepTheirRows(t *testing.T) {
 		require.Equal(t, 3, countCaptionRows(string(data)))
 		return nil
 	}))
-	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "mode command")
-	require.NoError(t, probeTitle(t, generateCaptionRows(t, "9426 94ad 9470 %s", nil, "64x64")).reviewProbeOfRevision2(t))
+}
+
+func TestReviewSupersedesOnlyCaptionsThatLostARow(t *testing.T) {
+	t.Parallel()
+	modes, track := map[int]string{1: "9426"}, segment.NewTrack(segment.KindSubtitles, 0)
+	for rowFormat, hasLostRow := range map[string]bool{"94ad 9470 %s": true, "942c 94ad 9470 %s": false} {
+		stored, err := probeTitle(t, generateCaptionRows(t, rowFormat, nil, "64x64")).encodeRun(t, track, 40, 41)
+		require.NoError(t, err)
+		title := probeTitle(t, generateCaptionRows(t, rowFormat, modes, "64x64"))
+		require.NoError(t, title.reviewProbeOfRevision2(t))
+		job := title.newJob(track, 40, 41)
+		job.File = resizedFile{job.File, maxSubtitleReviewBytes + 1}
+		if err = title.encoder.ReviewSegment(t.Context(), job, stored[0], 2); hasLostRow {
+			require.ErrorIs(t, err, segment.ErrSuperseded)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
+// resizedFile reports another size.
+type resizedFile struct {
+	source.File
+	size int64
+}
+
+func (f resizedFile) Size() int64 {
+	return f.size
 }
 
 func TestEmbeddedSubtitlesInALegacyEncodingAreDecoded(t *testing.T) {
