@@ -9,6 +9,7 @@
   With `--hardware ffmpeg` at 0.85, 8 traces have 22 instead of 15, and 1 later instead of none.
 - **Open on 100 workers:** most remaining ones are playback segments that started without slack and overran. The model draws each encode's time at random, so only spare slots can cover them.
 - **Open on 3 or 4 workers:** most late segments wait for a slot, because a seek needs three or four. Half of the late waits on 4 workers begin in burst overload.
+  In the worst of 120 overloads of 3 workers, which rebuffers 10%, sessions were admitted at an estimated 80% load, and cost 110% once they had been timed.
 - **Test:** seed 30081 of `TestNoSegmentIsLateBelowCapacity`. The README lists those that are expected to fail.
 
 | Failed attempt | Result |
