@@ -11,9 +11,13 @@ Within a second, node 4 quarantined its Raft log as damaged. With five logs lost
 Each scrub also verifies the tables and the manifest of the log and of the index, and flushes the log, which replaces its write-ahead file.
 It opens the files itself, because pebble's block cache hides damage. With fewer than three nodes, it logs the damage and keeps the files.
 
-**Fault of the first fix,** found by a review (by a model): EIO in an obsolete table of the log prevented the start. Two consecutive EIOs now count as damage.
+**Fault of the first fix,** found by a review (by a model): EIO in an obsolete table of the log prevented the start. The node now starts, and reports a disk fault.
+
+**Faults of the scrub,** found by an independent tester (a model). It counted two EIOs as damage, so 3 s of EIO on all nodes quarantined every intact
+database. A start and a read of the log did the same in 97a6821. No error of the operating system counts as damage now.
+A scrub on a full disk also blocked the exit: `TestBlockedScrubEndsWithItsContext`.
 
 **Cost.** Each start reads the log, which normally holds at most 128 MiB. Each scrub reads the log and the index once more, within its rate limit.
 
-**Tests.** `TestStartFindsADamagedEntryThatItDoesNotReplay`, `TestScrubReplacesADamagedDatabaseOfARunningNode`, `TestScrubFindsNoDamageDuringCompactions`
-and `TestStartReplacesALogWithAnUnreadableTable`.
+**Tests.** `TestStartFindsADamagedEntryThatItDoesNotReplay`, `TestScrubReplacesADamagedDatabaseOfARunningNode`, `TestScrubFindsNoDamageDuringCompactions`,
+`TestPeriodicScrubReplacesADamagedRaftLog` and `TestUnreadableTableFailsTheScrubButNotTheStartAndIsKept`.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/credential/keycheck"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -91,6 +93,20 @@ func TestLongAdminCallSurvivesASecondFailover(t *testing.T) {
 			return status.Error(codes.Unavailable, "the node has restarted")
 		}))
 	})
+}
+
+func TestKeyCheckAcceptsNoMissFromAnIsolatedNode(t *testing.T) {
+	c := startCluster(t, 3)
+	links := c.controlPeerLinks()
+	links.isolateNode(c.nodes[2])
+	c.waitForState(c.nodes[2], storeclient.StateRecovering)
+	key := c.publishTitle("a", 1)[0].Key
+	stopNodes(c.nodes[:2]...)
+	c.waitUntil(func() bool { return c.client.CheckReadiness() != nil }, "no node can commit")
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, err := keycheck.StartupStore{Client: c.client.Client}.Get(ctx, key)
+	require.NotErrorIs(t, err, model.ErrNotFound)
 }
 
 func TestAuditWaitsOutABriefAbsenceOfAHolder(t *testing.T) {

@@ -152,3 +152,18 @@ func TestReplacementDiskOfTheSameCapacityIsRepairedInAFullStore(t *testing.T) {
 	c.waitHealthy()
 	c.requireDurable(entryCount)
 }
+
+func TestPeriodicScrubReplacesADamagedRaftLog(t *testing.T) {
+	c := startCluster(t, 3, func(config *store.Config) { config.ScrubInterval = time.Millisecond })
+	entries := c.publishTitle("a", 2)
+	directory := filepath.Join(c.nodes[2].config.DataDirectory, "consensus", "log")
+	// Only a scrub reads the manifest of an open database.
+	paths, _ := filepath.Glob(filepath.Join(directory, "MANIFEST-*"))
+	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 10)
+	require.NoError(t, errors.Join(err, file.Close()))
+	c.waitUntil(func() bool { _, err := os.Stat(directory + ".damaged"); return err == nil }, "the log is quarantined")
+	c.waitHealthy()
+	c.requireReadable(entries)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/dimora/playhead/internal/store/data/reclaim"
@@ -25,8 +26,7 @@ func (s *server) runScrubs(ctx context.Context) {
 		if delay = stateRefreshInterval; s.GetState().Repair.ScannedRatio < 1 {
 			continue
 		}
-		metadataErr := s.repairer.ScrubMetadata(ctx, s.config.ScrubBytesPerSecond)
-		if err := errors.Join(metadataErr, s.repairer.ScrubShards(ctx, cursorPath, s.config.ScrubBytesPerSecond)); err == nil {
+		if err := s.repairer.ScrubShards(ctx, cursorPath, s.config.ScrubBytesPerSecond); err == nil {
 			s.metrics.completedScrubs.Inc()
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the scrub failed", "error", err)
@@ -34,6 +34,21 @@ func (s *server) runScrubs(ctx context.Context) {
 		// This finds the unreferenced shards that were written just before a restart.
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 		delay = s.config.ScrubInterval
+	}
+}
+
+// runMetadataScrubs sets hasUnreadableMetadata for as long as the log or the index fails with EIO.
+func (s *server) runMetadataScrubs(ctx context.Context) {
+	const retryInterval = 2 * time.Second
+	for delay := stateRefreshInterval; wait.Sleep(ctx, delay) == nil; {
+		err := s.repairer.ScrubMetadata(ctx, s.config.ScrubBytesPerSecond)
+		wasUnreadable := s.hasUnreadableMetadata.Swap(errors.Is(err, syscall.EIO))
+		if err != nil && !wasUnreadable && ctx.Err() == nil {
+			s.logger.Warn("the scrub of the log and the index failed", "error", err)
+		}
+		if delay = max(s.config.ScrubInterval, stateRefreshInterval); s.hasUnreadableMetadata.Load() {
+			delay = retryInterval
+		}
 	}
 }
 

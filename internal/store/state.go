@@ -146,6 +146,8 @@ func (s *server) describeDiskFault(logStall time.Duration) string {
 		return fmt.Sprintf("a write has not completed within %s", maxDiskStall)
 	case s.shards.GetReadStall() > maxDiskStall:
 		return fmt.Sprintf("a read has not completed within %s", maxDiskStall)
+	case s.hasUnreadableMetadata.Load():
+		return "a read of the Raft log or the index has failed with EIO"
 	default:
 		return ""
 	}

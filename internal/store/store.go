@@ -118,8 +118,10 @@ type server struct {
 	reclaimQueue     reclaim.Queue
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
-	watchPeriod      watchPeriod
-	processID        uint64
+	// hasUnreadableMetadata is set by runMetadataScrubs.
+	hasUnreadableMetadata atomic.Bool
+	watchPeriod           watchPeriod
+	processID             uint64
 	// retiredTitles holds recently purged versions, which spares small writes an index lookup.
 	retiredTitles *otter.Cache[segment.TitleVersion, struct{}]
 	// freeBytes is the free space of the file system.
@@ -238,7 +240,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	})
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
-		s.runScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run, s.coldTier.Run,
+		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run, s.coldTier.Run,
 		s.repairer.MonitorFiles, s.repairer.ProbeDisk,
 		func(ctx context.Context) { s.reclaimQueue.FreePackedRecords(ctx, s.shards) },
 		func(ctx context.Context) { s.runRetention(ctx, transport) },

@@ -25,6 +25,21 @@ func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation sto
 	return entry, response.Data, err
 }
 
+// IsMissingOnMajority reports whether a majority of the members serves reads and lacks key. It needs no commit.
+func (c *Client) IsMissingOnMajority(ctx context.Context, key segment.Key) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	members, encodedKey := c.pool.GetMembers(), key.AppendTo(nil)
+	fanout := transport.Fanout{
+		Members: placement.RotateByKey(members, key), RequiredCount: len(members)/2 + 1,
+		NewRequest: func(int) *storepb.Request {
+			return &storepb.Request{Operation: storepb.Operation_LOOKUP, Key: encodedKey}
+		},
+		AcceptResponse: func(_ int, response *storepb.Response) bool { return response.Code == storepb.Code_NOT_FOUND },
+	}
+	return fanout.SendHedged(ctx, c.lookupHedging, 0)
+}
+
 // ConfirmEntry is RefreshEntry for a decision that needs the current placement. It fails unless a node passes a read barrier.
 func (c *Client) ConfirmEntry(ctx context.Context, key segment.Key) (model.Entry, error) {
 	response, err := c.sendLookup(ctx, key, storepb.Operation_REFRESH, false)

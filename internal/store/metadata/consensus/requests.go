@@ -119,7 +119,14 @@ func (n *Node) Scrub(ctx context.Context, throttle func(byteCount int) error) er
 	if err != nil {
 		return err
 	}
-	return n.storage.Scrub(log, throttle)
+	result := make(chan error, 1)
+	go func() { result <- n.storage.Scrub(log, throttle) }() // It blocks on a full or stalled disk.
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // ReplaceSlowLeader calls replica.Replica.ReplaceSlowLeader. It does not wait for the result.

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -78,15 +79,13 @@ func TestScrubFindsNoDamageDuringCompactions(t *testing.T) {
 	}
 }
 
-func TestStartReplacesALogWithAnUnreadableTable(t *testing.T) {
+func TestUnreadableTableFailsTheScrubButNotTheStartAndIsKept(t *testing.T) {
 	t.Parallel()
 	var unreadablePath atomic.Value
 	c := newCluster(t, 3)
 	c.configure = func(config *consensus.Config) {
 		config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate {
-				unreadablePath.CompareAndSwap(operation.Path, "")
-			} else if operation.Kind == errorfs.OpFileReadAt && operation.Path == unreadablePath.Load() {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Path == unreadablePath.Load() {
 				return syscall.EIO
 			}
 			return nil
@@ -102,6 +101,24 @@ func TestStartReplacesALogWithAnUnreadableTable(t *testing.T) {
 	require.NotEmpty(t, paths)
 	unreadablePath.Store(paths[0])
 	c.startNodes(3)
-	require.DirExists(t, filepath.Join(c.getDirectory(3), "log.damaged"))
+	require.ErrorIs(t, c.nodes[3].Scrub(t.Context(), skipThrottle), syscall.EIO)
+	unreadablePath.Store("")
+	c.stopNodes(3)
+	c.startNodes(3)
 	c.requireEntries(append(entries, c.commitTitle(3, 1)...))
+	require.NoDirExists(t, filepath.Join(c.getDirectory(3), "log.damaged"))
+}
+
+func TestBlockedScrubEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.createCluster(1)
+	c.commitTitle(1, 1)
+	require.NoError(t, c.nodes[1].GetIndex().Flush())
+	ctx, cancel := context.WithCancel(t.Context())
+	require.ErrorIs(t, c.nodes[1].Scrub(ctx, func(int) error {
+		cancel()
+		<-t.Context().Done()
+		return errors.ErrUnsupported
+	}), context.Canceled)
 }

@@ -51,9 +51,6 @@ func (c Config) Open(options *pebble.Options) (*pebble.DB, error) {
 		}
 		_ = db.Close()
 	}
-	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && errno != syscall.ENOENT {
-		return nil, fmt.Errorf("open %s: %w", c.Directory, err)
-	}
 	return nil, c.DescribeDamage(err)
 }
 
@@ -72,8 +69,11 @@ func checkSequenceNumbers(db *pebble.DB) error {
 	return err
 }
 
-// DescribeDamage wraps cause in ErrDamaged.
+// DescribeDamage wraps cause in ErrDamaged, unless it is an error of the operating system, such as EIO, which may be transient.
 func (c Config) DescribeDamage(cause error) error {
+	if errno, isSystemError := errors.AsType[syscall.Errno](cause); isSystemError && errno != syscall.ENOENT {
+		return fmt.Errorf("access %s: %w", c.Directory, cause)
+	}
 	return fmt.Errorf("%w: %s: %w", ErrDamaged, c.Directory, cause)
 }
 

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -27,7 +26,7 @@ type Scrubber struct {
 	Throttle func(byteCount int) error
 }
 
-// CheckFiles reads the manifest and all tables. The error wraps ErrDamaged if one is corrupt, or fails twice with EIO.
+// CheckFiles reads the manifest and all tables. The error wraps ErrDamaged if one is corrupt.
 func (s Scrubber) CheckFiles() error {
 	var listed *pebble.DB
 	var levels [][]pebble.SSTableInfo
@@ -55,14 +54,10 @@ func (s Scrubber) CheckFiles() error {
 }
 
 func (s Scrubber) runCheck(check func(*pebble.DB) error) error {
-	err := s.UseDatabase(check)
-	if errors.Is(err, syscall.EIO) {
-		err = s.UseDatabase(check)
-	}
-	switch {
+	switch err := s.UseDatabase(check); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil // A compaction has replaced the file.
-	case errors.Is(err, syscall.EIO), pebble.IsCorruptionError(err), record.IsInvalidRecord(err):
+	case pebble.IsCorruptionError(err), record.IsInvalidRecord(err):
 		return s.DescribeDamage(err)
 	default:
 		return err

@@ -91,7 +91,9 @@ func (s *Storage) openLog() (err error) {
 		err = s.Log.EnableEndMarker()
 	} else if err == nil && s.config.CanDiscardLog {
 		// Otherwise the first read could be that of a peer which has lost its own log.
-		err = s.Log.CheckFiles(func(int) error { return nil })
+		if err = s.Log.CheckFiles(func(int) error { return nil }); !errors.Is(err, database.ErrDamaged) {
+			return nil // An unreadable table may be obsolete. The scrub reports it.
+		}
 	}
 	if errors.Is(err, database.ErrDamaged) {
 		return s.discardLog(err)
@@ -172,7 +174,11 @@ func (s *Storage) CheckDamage() error {
 }
 
 // Repair replaces each damaged database with an empty one. Only index reads may run concurrently.
+// It fails if the files were only unreadable.
 func (s *Storage) Repair() error {
+	if err := s.CheckDamage(); err != nil && !errors.Is(err, database.ErrDamaged) {
+		return err
+	}
 	if damage := s.logDamage.Load(); damage != nil {
 		if err := s.discardLog(*damage); err != nil {
 			return err
