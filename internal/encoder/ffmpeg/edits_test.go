@@ -134,3 +134,48 @@ func TestSubtitleFileFollowsTheClockOfItsSource(t *testing.T) {
 		}
 	}
 }
+
+// frameRun is an edit in frames of 40 ms. A negative start makes it empty.
+type frameRun struct{ start, count int }
+
+// setEdits returns a rewrite that presents runs of a track.
+func setEdits(runs []frameRun) func(*mp4.TrakBox) {
+	return func(track *mp4.TrakBox) {
+		edits := track.Edts.Elst[0]
+		delay := edits.Entries[0].MediaTime
+		edits.Entries = nil
+		for _, run := range runs {
+			entry := mp4.ElstEntry{SegmentDuration: uint64(40 * run.count), MediaTime: -1, MediaRateInteger: 1}
+			if run.start >= 0 {
+				entry.MediaTime = delay + int64(run.start)*int64(track.Mdia.Mdhd.Timescale)/25
+			}
+			edits.Entries = append(edits.Entries, entry)
+		}
+	}
+}
+
+func TestSeveralEditsShowTheirFrames(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{h264Options, x265Options, "-c:v mpeg4 -q:v 3 -bf 2"} {
+		for _, runs := range [][]frameRun{{{0, 23}, {23, 10}, {48, 30}, {99, 41}}, {{73, 20}, {-1, 40}, {11, 36}, {150, 13}}} {
+			t.Run(fmt.Sprint(options, runs), func(t *testing.T) {
+				t.Parallel()
+				data := signal{extension: "mov", options: options + aacOptions}.generateSource(t)
+				title := probeTitle(t, rewriteTrack(t, rewriteTrack(t, data, 0, setEdits(runs)), 1, setEdits(runs)))
+				var expected []int
+				for _, run := range runs {
+					if run.start < 0 {
+						expected = append(expected, slices.Repeat(expected[len(expected)-1:], run.count)...)
+					} else {
+						expected = append(expected, listNumbers(run.start, run.start+run.count)...)
+					}
+				}
+				for _, runLength := range []uint32{1, 4} {
+					require.Equal(t, expected, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, runLength)))
+				}
+				title.editTitleData(t, func(data *titleData) { data.EditedVideo = nil })
+				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
+			})
+		}
+	}
+}

@@ -134,6 +134,7 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 			p.tables.ApplyAperture(video)
 		}
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
+		p.data.EditedVideo = p.tables.BuildEditedVideo(description, &p.pages)
 		return nil
 	case description.IsMPEG():
 		if p.data.HasAllJumps = p.readsEveryPacket; !p.data.HasAllJumps {

@@ -18,6 +18,9 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	} else if err := p.scanInheritedSets(ctx); err != nil {
 		return err
 	}
+	if edited := p.data.EditedVideo; edited != nil {
+		_, index = edited.SelectEdit(*video, 0)
+	}
 	if index.HasStream(video.Index) && video.FollowsAspectChanges {
 		configuration, _ := index.ReadCodecConfiguration(p.pages.LoadPage, video.Index) // Most codecs have none.
 		prefix, err := container.NewReader(p.source).ReadAtMost(video.FirstPacketOffset, container.PacketPrefixBytes)

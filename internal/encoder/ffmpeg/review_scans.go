@@ -37,6 +37,9 @@ func (r *review) compareScans(context.Context) error {
 	case current.HasUnorderedTimestamps != stored.HasUnorderedTimestamps || current.DecoderDelay != stored.DecoderDelay ||
 		current.SlideDuration != stored.SlideDuration || current.FlushedFrameDuration != stored.FlushedFrameDuration:
 		return newDefect("frames were timed in decoding order")
+	case r.current.data.EditedVideo != nil && r.current.data.EditedVideo.IsReordered &&
+		(r.stored.data.EditedVideo == nil || r.storedManifest.IsProvisional):
+		return newDefect("reordered frames after an edit were shown late")
 	case current.UntimedFrameCount != stored.UntimedFrameCount:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")
 	case current.HasUnindexedInheritedSets && !stored.HasUnindexedInheritedSets:

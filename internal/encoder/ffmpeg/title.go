@@ -33,6 +33,8 @@ type titleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	mpeg.Layout
+	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
+	EditedVideo *mp4.EditedVideo `json:",omitempty"`
 	// HasAllJumps means that Layout is that of a full probe.
 	HasAllJumps bool `json:",omitempty"`
 	// Program is set for a transport stream whose program maps were only sampled.

@@ -30,6 +30,11 @@ func computeSamplingTime(video *media.Video, frameNumber int64) time.Duration {
 	return ComputeFrameTime(video.FrameRate, frameNumber) + frameDuration/2 + samplingBias
 }
 
+// FindFrameSampledFrom returns the first output frame that shows the media time instant or a later one.
+func FindFrameSampledFrom(video *media.Video, instant time.Duration) int64 {
+	return video.FrameRate.FindFrameFrom(max(instant-computeSamplingTime(video, 0), 0))
+}
+
 // buildTimingFilter selects the output frames [firstFrame, endFrame) and gives
 // the first one timestamp 0. The last source frame is repeated as needed. If
 // the input starts late, the first frames are missing instead of wrong.

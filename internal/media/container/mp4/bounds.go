@@ -15,6 +15,8 @@ const boundTolerance = 100 * time.Millisecond
 type editList struct {
 	// starts holds the media time of each entry that presents media.
 	starts []int64
+	// ranges holds the start and the end of each such entry in ticks of the movie.
+	ranges [][2]int64
 	// end is that of the last such entry in ticks of the movie, or 0 if the list does not end the track.
 	end int64
 	// isOpen means that the last entry presents media, and has the duration 0.
@@ -31,6 +33,7 @@ func parseEditList(edits box) (list editList) {
 		}
 		if total, list.isOpen = total+duration, duration == 0 && start != emptyEdit; start != emptyEdit {
 			list.starts, list.end = append(list.starts, start), total
+			list.ranges = append(list.ranges, [2]int64{total - duration, total})
 		}
 	}
 	if list.isOpen {

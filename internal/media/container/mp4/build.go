@@ -48,6 +48,8 @@ type trackBuilder struct {
 	maxCompositionOffset int64
 	hasOutlier           bool
 	edits                editList
+	// hasEditedSamples means that only its several edits make a video track invalid.
+	hasEditedSamples bool
 	// restartDelay is added to the decode times of fragments, so that they do not fall.
 	restartDelay time.Duration
 	// lastJump is the distance of the decode time of lastFragment from the end of the fragment before it.
@@ -182,9 +184,13 @@ func (t *Tables) addTrack(track box) {
 	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
 	builder.edits = parseEditList(track.findBox("edts", "elst"))
 	editStarts := builder.edits.starts
-	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 || len(editStarts) > 1
+	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 ||
+		len(editStarts) > 1 && track.findBox("mdia", "minf", "vmhd") == nil
 	builder.addTableSamples(table)
-	if len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
+	if len(editStarts) > 1 {
+		builder.hasEditedSamples, builder.isInvalid = !builder.isInvalid, true
+	}
+	if len(editStarts) > 1 || len(editStarts) > 0 && editStarts[0] > builder.limit.decodeTime/2 {
 		builder.limit = tableLimit{}
 	}
 	builder.media = track.findBox("mdia")
@@ -218,12 +224,8 @@ func (t *Tables) BuildIndex(description *media.Description, pages *container.Pag
 			continue
 		}
 		builder.repairOutliers()
-		track := Track{Timescale: container.Timescale(timescale), PageStarts: builder.pageStarts, HasOutlier: builder.hasOutlier}
-		track.Shift, track.PeakSampleBytes = stream.FirstPacketPTS-first.PTS, builder.peakRunBytes/peakSampleCount
-		track.HeaderPage = pages.AddPages(buildHeader(builder.media))
-		for _, encoder := range builder.encoders {
-			pages.AddPages(encoder.Page)
-		}
+		track := builder.buildTrack(pages)
+		track.Shift = stream.FirstPacketPTS - first.PTS
 		t.setEnd(description, stream, track)
 		index[stream.Index] = track
 	}
@@ -232,6 +234,18 @@ func (t *Tables) BuildIndex(description *media.Description, pages *container.Pag
 		t.markCutStreams(description, index)
 	}
 	return index
+}
+
+// buildTrack adds the pages of the track, and returns it without Shift.
+func (b *trackBuilder) buildTrack(pages *container.Pages) Track {
+	track := Track{
+		Timescale: b.getTimescale(), PageStarts: b.pageStarts, HasOutlier: b.hasOutlier,
+		PeakSampleBytes: b.peakRunBytes / peakSampleCount, HeaderPage: pages.AddPages(buildHeader(b.media)),
+	}
+	for _, encoder := range b.encoders {
+		pages.AddPages(encoder.Page)
+	}
+	return track
 }
 
 func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFound bool) {

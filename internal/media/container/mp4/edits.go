@@ -1,0 +1,79 @@
+package mp4
+
+import (
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+)
+
+// maxEditCount bounds the size of a manifest.
+const maxEditCount = 4096
+
+// EditedVideo indexes a video track with several edits. ffmpeg would feed them all to one decoder, which then lacks
+// the references of an open GOP, and would delay reordered frames. Its JSON form is stored.
+type EditedVideo struct {
+	// Track has no Shift.
+	Track       Track
+	Edits       []Edit
+	IsReordered bool
+}
+
+// Edit presents the samples of a track, with Track.Shift set to Shift, from the timestamp Start up to End.
+type Edit struct {
+	Start, End time.Duration
+	Shift      int64
+}
+
+// BuildEditedVideo returns nil unless the video of description has several valid edits. It sets the bounds of that stream.
+func (t *Tables) BuildEditedVideo(description *media.Description, pages *container.Pages) *EditedVideo {
+	video := description.Video
+	if video == nil || t.isFragmented {
+		return nil
+	}
+	builder := t.builders[video.ID]
+	if builder == nil || !builder.hasEditedSamples || len(builder.encoders) == 0 {
+		return nil
+	}
+	edits := builder.listEdits(container.Timescale(t.movie.findBox("mvhd").getWordAfterTimes()))
+	if len(edits) == 0 || len(edits) > maxEditCount {
+		return nil
+	}
+	video.Start, video.End = edits[0].Start, edits[len(edits)-1].End
+	description.SetOrigin()
+	return &EditedVideo{Track: builder.buildTrack(pages), Edits: edits, IsReordered: builder.maxCompositionOffset > 0}
+}
+
+// listEdits merges contiguous edits, and ends the last one with the media.
+func (b *trackBuilder) listEdits(movieTimescale container.Timescale) (edits []Edit) {
+	timescale := b.getTimescale()
+	for index, bounds := range b.edits.ranges {
+		if movieTimescale == 0 || bounds[1] <= bounds[0] || b.edits.starts[index] >= b.endPTS {
+			continue
+		}
+		edit := Edit{Start: movieTimescale.ConvertToDuration(bounds[0]), End: movieTimescale.ConvertToDuration(bounds[1])}
+		edit.Shift = int64(math.Round(edit.Start.Seconds()*float64(timescale))) - b.edits.starts[index]
+		if last := len(edits) - 1; last >= 0 && edits[last].End == edit.Start &&
+			timescale.ConvertToDuration(edits[last].Shift-edit.Shift).Abs() <= media.TimestampPrecision {
+			edits[last].End = edit.End
+		} else {
+			edits = append(edits, edit)
+		}
+	}
+	if last := len(edits) - 1; last >= 0 {
+		edits[last].End = min(edits[last].End, timescale.ConvertToDuration(b.endPTS+edits[last].Shift))
+	}
+	return edits
+}
+
+// SelectEdit returns video and its index as they would be with only the edit at index.
+func (e *EditedVideo) SelectEdit(video media.Video, index int) (*media.Video, Index) {
+	edit, track := e.Edits[index], e.Track
+	if track.Shift = edit.Shift; index > 0 || edit.Start == 0 {
+		// The first frame of the edit can start before it.
+		video.Start = track.Timescale.ConvertToDuration(track.PageStarts[0] + track.Shift)
+	}
+	video.End, video.IsCut = edit.End, true
+	return &video, Index{video.Index: track}
+}
