@@ -75,6 +75,9 @@ type Video struct {
 	HasOpenGOPs bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
+	// RefreshFrameCount is set if x264 has used periodic intra refresh, whose recovery points the decoder does not flag as
+	// keyframes. It outputs the first frame at most this many frames after one.
+	RefreshFrameCount int `json:",omitempty"`
 	// FrameRate is the constant output rate.
 	FrameRate segment.FrameRate
 	// SourceFrameDuration is the nominal duration of a source frame, at most that of an output frame.

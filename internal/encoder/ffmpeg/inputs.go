@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -157,6 +158,9 @@ func keepEveryPacket([]byte) (isDisposable bool) { return false }
 
 func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input, error) {
 	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, timeRange.Kind == segment.KindVideo
+	if isVideo && video.RefreshFrameCount > 0 {
+		timeRange.Start = min(timeRange.Start, video.End) - time.Duration(video.RefreshFrameCount)*video.SourceFrameDuration
+	}
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
 	if isOpenGOP {

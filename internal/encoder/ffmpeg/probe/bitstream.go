@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -25,6 +26,8 @@ const (
 
 var (
 	x264Name = regexp.MustCompile(`x264 - core (\d{1,3})\D`)
+	// x264RefreshPeriod matches the options of x264, which follow its name.
+	x264RefreshPeriod = regexp.MustCompile(` keyint=(\d{1,4}) [ -~]* intra_refresh=1 `)
 	// proprietaryDolbyVisionProfiles store IPT colour, which only per-frame metadata
 	// maps to a picture, unless they declare a compatible base layer.
 	proprietaryDolbyVisionProfiles = []int{1, 3, 5, 10, 20}
@@ -112,11 +115,19 @@ func (s Scanner) readContainerColors(ctx context.Context) error {
 
 func (s Scanner) findX264Build(report *streamReport) error {
 	data, err := io.ReadAll(io.NewSectionReader(s.Source, report.packets[0].Position, x264NameSearchBytes))
+	if s.Description.Format == media.FormatMPEGTS {
+		data = mpeg.RemoveTransportHeaders(data)
+	}
 	if match := x264Name.FindSubmatch(data); match != nil {
 		build, _ := strconv.Atoi(string(match[1]))
 		if build < firstConformingX264Build || build < firstConforming444X264Build && strings.Contains(report.Profile, "4:4:4") {
 			s.Description.Video.X264Build = build
 		}
+	}
+	if match := x264RefreshPeriod.FindSubmatch(data); match != nil {
+		const macroblockSize, maxBFrameCount = 16, 16
+		period, _ := strconv.Atoi(string(match[1]))
+		s.Description.Video.RefreshFrameCount = min(period, report.Width/macroblockSize) + maxBFrameCount
 	}
 	return err
 }

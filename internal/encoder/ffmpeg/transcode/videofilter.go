@@ -67,6 +67,9 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		} else if video.Codec == "h264" && in.Command.Feed == nil {
 			condition = fmt.Sprintf("key*lt(t,%f)", (video.End - in.TimestampOffset - video.ComputeRecoveryDuration()).Seconds())
 		}
+		if video.RefreshFrameCount > 0 {
+			condition += "+eq(pict_type,P)" // The decoder withholds frames until the refresh is complete.
+		}
 		filter = buildStartFilter(condition)
 	}
 	if filter += ",settb=AVTB"; video.IsCut {

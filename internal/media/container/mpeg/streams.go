@@ -63,3 +63,16 @@ func SelectStreams(source *io.SectionReader, streamIDs []int64) *io.SectionReade
 
 // eraseHeader makes ffmpeg skip a PES packet of a transport stream.
 func eraseHeader(packet []byte) { packet[0] = 0xFF }
+
+// RemoveTransportHeaders returns the packets in data, which starts at a sync byte, without their headers.
+func RemoveTransportHeaders(data []byte) (payloads []byte) {
+	const headerBytes = 4
+	packetBytes := transportPacketBytes
+	if len(data) > packetBytes && data[packetBytes] != transportSyncByte {
+		packetBytes += headerBytes // M2TS
+	}
+	for packet := range slices.Chunk(data, packetBytes) {
+		payloads = append(payloads, packet[min(len(packet), headerBytes):min(len(packet), transportPacketBytes)]...)
+	}
+	return payloads
+}
