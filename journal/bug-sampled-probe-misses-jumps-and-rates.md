@@ -1,6 +1,6 @@
 # A jump or a faster passage between the samples of a probe
 
-**Found by** the developers (models), as limits of sampling. Jumps are fixed, and faster passages are open.
+**Found by** the developers (models), as limits of sampling. Jumps and short audio streams are fixed. Faster passages of large sources are open.
 
 **Symptom.** In MPEG-TS of 280 MiB, forward jumps of 11 to 16 s played as gaps. A 30 fps passage in 15 fps Matroska loses half its frames.
 
@@ -16,10 +16,11 @@ MPEG-TS and MPEG-PS of over 100 MiB kept their versions with a missing chunk, an
 **Undone.** Jobs also checked the frame rate of their packets, which gave the test its 30 fps. An independent tester (a model) then showed that one capture stall
 of 200 ms in plain Matroska gave 410 during playback. A stricter criterion would still end the versions of ordinary variable-rate recordings.
 
-**Not built.** A job does not search for a short audio stream, because it cannot tell it from one that the probe has rejected.
+**Short audio streams** had no track. The probe now stores the IDs of all streams that it has seen, including those that it has rejected. A job that reads two packets of another audio stream
+asks for a full probe. COST
 
-**Small Matroska.** A model found that a 25 fps file under 4 MiB with a 30 fps passage gets 25 fps. At any size, the probe scans Matroska of 24 or 25 fps only if
-its header or first frames suggest a higher rate. No fix was tried. `TestFasterPassageOfSmallMatroskaKeepsItsFrames` is expected to fail.
+**Small Matroska** of 24 or 25 fps was scanned only if its header or first frames suggested a higher rate, so a 30 fps passage lost frames. Up to 32 MiB, the probe now reads the times of all blocks. COST2
+A scan with ffprobe was tried first: with a missing chunk, it raised the start from 3.0 to 5.1 s.
 
-**Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`. Expected to fail: `TestFasterPassageBetweenTheSamplesKeepsItsFrames`,
-`TestShortStreamBetweenTheSamplesIsPlayed`.
+**Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`, `TestShortStreamBetweenTheSamplesIsPlayed`, `TestFasterPassageOfSmallMatroskaKeepsItsFrames`.
+Expected to fail: `TestFasterPassageBetweenTheSamplesKeepsItsFrames`.

@@ -43,7 +43,7 @@ func FuzzContainers(f *testing.F) {
 func readMPEGVideo(t *testing.T, source *io.SectionReader, format string, streamID int64) error {
 	description := &media.Description{Format: format, Video: &media.Video{Stream: media.Stream{ID: streamID, End: time.Minute}}}
 	program := mpeg.SelectStreams(source, []int64{streamID})
-	layout, _, err := mpeg.ScanLayout(program, description, false)
+	layout, _, _, err := mpeg.ScanLayout(program, description, false)
 	require.NoError(t, err)
 	shifted, err := io.ReadAll(mpeg.ApplySpans(program, layout.Spans))
 	require.NoError(t, err)

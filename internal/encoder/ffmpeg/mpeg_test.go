@@ -138,7 +138,7 @@ func TestTeletextClockDoesNotHideAJump(t *testing.T) {
 	for _, packet := range bytes.Split(data, []byte{0, 0, 1, 0xBD})[1:] {
 		packet[ptsByte-4] ^= higherMask
 	}
-	layout, _, err := mpeg.ScanLayout(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), &media.Description{
+	layout, _, _, err := mpeg.ScanLayout(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), &media.Description{
 		Format: media.FormatMPEGTS, Listed: []media.ListedStream{{ID: teletextPID, Type: "subtitle", Codec: "dvb_teletext"}},
 	}, false)
 	require.NoError(t, err)

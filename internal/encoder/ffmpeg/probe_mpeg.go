@@ -15,8 +15,8 @@ func (p *titleProbe) scanMPEG(ctx context.Context) error {
 	head := p.data.Description
 	filter := mpeg.NewOutlierFilter(mpeg.SelectStreams(p.source, head.ProgramStreamIDs), head)
 	program := filter.OpenView()
-	layout, lateStreams, err := mpeg.ScanLayout(program, head, p.readsEveryPacket)
-	if err != nil {
+	layout, lateStreams, sampledIDs, err := mpeg.ScanLayout(program, head, p.readsEveryPacket)
+	if p.data.SampledStreamIDs = sampledIDs; err != nil {
 		return err
 	}
 	applyLayout := func(layout mpeg.Layout) (err error) {
@@ -83,5 +83,5 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 
 // contradictsMPEGSamples reports whether err is that of a read that has met what the samples of the probe missed.
 func contradictsMPEGSamples(err error) bool {
-	return errors.Is(err, mpeg.ErrProgramChanged) || errors.Is(err, mpeg.ErrMissedJump)
+	return errors.Is(err, mpeg.ErrProgramChanged) || errors.Is(err, mpeg.ErrMissedJump) || errors.Is(err, mpeg.ErrMissedStream)
 }

@@ -44,8 +44,8 @@ func TestShortStreamBetweenTheSamplesIsPlayed(t *testing.T) {
 	require.NotNil(t, probeTitle(t, data).Manifest.FindTrack(firstAudioTrack))
 	title := probeTitle(t, padTransportStream(data, 0x100, 280<<20))
 	require.Nil(t, title.Manifest.FindTrack(firstAudioTrack))
-	_, err := title.encodeRun(t, segment.Track360p, 63, 64)
-	expectSymptom(t, err == nil, "segment 63 plays without its audio")
+	title.requireFullProbe(t, 63)
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 63))), float32(0.05))
 }
 
 func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
@@ -54,4 +54,13 @@ func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
 		"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v rawvideo"))
 	rate := title.Manifest.Tracks[0].FrameRate
 	expectSymptom(t, rate.Frames < 30*rate.Seconds, "the frame rate is %v, expected 30 fps", rate)
+}
+
+func TestFasterPassageOfSmallMatroskaKeepsItsFrames(t *testing.T) {
+	t.Parallel()
+	// The source has 30 fps from 8 to 12 s, and 25 fps elsewhere.
+	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=64x48:r=150:d=20 "+
+		"-vf select='not(mod(n,if(between(t,8,12),5,6)))' -fps_mode passthrough -enc_time_base 1:150 -r 25 -c:v rawvideo"))
+	require.Less(t, title.file.Size(), int64(4<<20))
+	require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
 }

@@ -37,6 +37,8 @@ type titleData struct {
 	EditedVideo *mp4.EditedVideo `json:",omitempty"`
 	// HasAllJumps means that Layout is that of a full probe.
 	HasAllJumps bool `json:",omitempty"`
+	// SampledStreamIDs holds the MPEG streams of which the probe has read a packet, played or not. Earlier releases omit it.
+	SampledStreamIDs []int64 `json:",omitempty"`
 	// Program is set for a transport stream whose program maps were only sampled.
 	Program *mpeg.Program `json:",omitempty"`
 	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
@@ -132,7 +134,7 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	if data.Description.IsMPEG() {
 		outliers = mpeg.NewOutlierFilter(program, data.Description)
 		if program = mpeg.ApplySpans(outliers.OpenView(), data.Spans); !data.HasAllJumps && data.Passages == nil {
-			program = mpeg.WatchJumps(program, data.Description)
+			program = mpeg.WatchJumps(program, data.Description, data.SampledStreamIDs)
 		}
 	}
 	return &titleReader{

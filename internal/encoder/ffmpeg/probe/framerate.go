@@ -160,11 +160,11 @@ func (s *streamReport) listIntervals() []time.Duration {
 			times = append(times, s.convertTimestamp(*packet.PTS))
 		}
 	}
-	return listIntervals(times)
+	return ListIntervals(times)
 }
 
-// listIntervals sorts times and returns the distances between the distinct ones.
-func listIntervals(times []time.Duration) (intervals []time.Duration) {
+// ListIntervals sorts times and returns the distances between the distinct ones.
+func ListIntervals(times []time.Duration) (intervals []time.Duration) {
 	slices.Sort(times)
 	times = slices.Compact(times)
 	for index := 1; index < len(times); index++ {
@@ -189,7 +189,7 @@ func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 		return s.scanVideo(ctx, func(packet scanRecord) {
 			if instant, isKnown := packet.getTime("pts_time", "dts_time"); isKnown {
 				if hasWrapped := len(times) > 0 && instant < times[len(times)-1]-time.Hour; hasWrapped {
-					times, intervals = nil, append(intervals, listIntervals(times)...)
+					times, intervals = nil, append(intervals, ListIntervals(times)...)
 				}
 				times = append(times, instant)
 			}
@@ -206,7 +206,7 @@ func (s Scanner) CorrectFrameRate(ctx context.Context) error {
 		}
 		err = nil
 	}
-	RaiseFrameRate(video, slices.Values(append(intervals, listIntervals(times)...)))
+	RaiseFrameRate(video, slices.Values(append(intervals, ListIntervals(times)...)))
 	if rate := video.FrameRate; !s.isComplete() && rate.Frames < minMotionFrameRate*rate.Seconds {
 		setFrameRate(video, ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
 	}

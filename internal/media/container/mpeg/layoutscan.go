@@ -31,30 +31,31 @@ func newLayoutSearch(source *io.SectionReader, description *media.Description) *
 	return s
 }
 
-// ScanLayout returns the layout of source, and the streams that description lacks.
+// ScanLayout returns the layout of source, the streams that description lacks, and the IDs of all that it has seen.
 // It samples a source over maxFullScanBytes unless readsAll is set: see WatchJumps.
 func ScanLayout(
 	source *io.SectionReader, description *media.Description, readsAll bool,
-) (layout Layout, lateStreams []LateStream, err error) {
+) (layout Layout, lateStreams []LateStream, sampledIDs []int64, err error) {
 	s := newLayoutSearch(source, description)
 	s.readsAll = readsAll
 	bounds, err := s.findSpans(description.Audio)
 	if len(bounds) == 0 || err != nil {
-		return layout, nil, err
+		return layout, nil, nil, err
 	}
 	if err := s.findListedVideo(description); err != nil {
-		return layout, nil, err
+		return layout, nil, nil, err
 	}
 	layout = Layout{Spans: s.spans, Checkpoints: s.listCheckpoints(bounds)}
-	lateIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.firstOffsets)), description.IsStreamKnown)
+	sampledIDs = slices.Sorted(maps.Keys(s.firstOffsets))
+	lateIDs := slices.DeleteFunc(slices.Clone(sampledIDs), description.IsStreamKnown)
 	for _, id := range lateIDs[:min(len(lateIDs), maxLateStreamCount)] {
 		late := LateStream{ID: id}
 		if late.StartOffset, err = s.findStreamStart(id); err != nil {
-			return layout, nil, err
+			return layout, nil, nil, err
 		}
 		lateStreams = append(lateStreams, late)
 	}
-	return layout, lateStreams, nil
+	return layout, lateStreams, sampledIDs, nil
 }
 
 // findListedVideo reads up to the first packet of a video stream that the program map lists, if description has no video.
@@ -79,8 +80,8 @@ func ListLayoutWarnings(source *io.SectionReader) []string {
 	if source.Size() <= maxFullScanBytes {
 		return nil
 	}
-	return []string{fmt.Sprintf("an MPEG stream over %d MiB is only sampled, so a short stream can lack a track, "+
-		"and a jump of the timestamps can start a new version: remux the source to avoid both", maxFullScanBytes>>20)}
+	return []string{fmt.Sprintf("an MPEG stream over %d MiB is only sampled, so a short audio stream "+
+		"or a jump of the timestamps can start a new version: remux the source to avoid that", maxFullScanBytes>>20)}
 }
 
 // Simplify returns the part of the layout that a source without a late stream needs.
