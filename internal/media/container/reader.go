@@ -25,6 +25,8 @@ type Reader struct {
 	bufferOffset int64
 	plan         source.ReadPlan
 	aheadBytes   int64
+	// damagedRead is the latest read-ahead that has met damage. A failed read takes several requests, so it is not repeated.
+	damagedRead source.Range
 }
 
 // NewReader returns a reader of source.
@@ -101,9 +103,13 @@ func (r *Reader) ReadRange(offset, size int64) ([]byte, error) {
 		if planned := r.plan.FindRemaining(offset); planned != nil {
 			end = min(end, planned[0].End)
 		}
+		if r.damagedRead.Start <= offset && offset < r.damagedRead.End {
+			end = offset + size
+		}
 		err := r.fillBuffer(offset, max(end-offset, size))
-		if problem.GetCode(err) == problem.SourceDamaged {
+		if problem.GetCode(err) == problem.SourceDamaged && end > offset+size {
 			// The damage can lie after the range.
+			r.damagedRead = source.Range{Start: offset, End: end}
 			err = r.fillBuffer(offset, size)
 		}
 		if err != nil {
