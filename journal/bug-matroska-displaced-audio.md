@@ -10,7 +10,10 @@
 The tag counts only in a segment of known size, because a muxer that writes to a pipe copies a stale one. `GapCache` keeps the ranges that were read without a block, also those
 of a cancelled job.
 
-**Cost.** Each worker reads a true gap once, and so the rest of a file whose audio ends early without that tag. Cold audio segments of 375 MB, in an S3 mock with 20 ms of latency (one run):
+**Undone** for a track without that tag that ends over a minute early. An independent tester (a model) showed that a seek then read 610 of 675 MB, and failed at a distant missing chunk.
+Ordinary muxers write such files, and none is known to write displaced audio, so that track keeps the limit.
+
+**Cost.** Each worker reads a true gap once. Cold audio segments of 375 MB, in an S3 mock with 20 ms of latency (one run):
 
 | Source | Before | After |
 |---|---|---|
@@ -22,5 +25,5 @@ of a cancelled job.
 
 With continuous audio, a missing chunk or a flipped bit gave the same statuses as before.
 
-**Tests.** `TestDisplacedMatroskaAudioIsNotSilent`, `TestMatroskaAudioGapIsReadOnce`, `TestShortMatroskaAudioNeedsNoFullRead`.
-`TestMatroskaAudioGapPlaysAroundAMissingChunk` is expected to fail.
+**Tests.** `TestDisplacedMatroskaAudioIsNotSilent`, `TestMatroskaAudioGapIsReadOnce`, `TestShortMatroskaAudioNeedsNoFullRead`, `TestShortMatroskaAudioWithoutATagNeedsNoFullRead`.
+`TestMatroskaAudioGapPlaysAroundAMissingChunk` and `TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent` are expected to fail.

@@ -17,10 +17,10 @@ MPEG-TS and MPEG-PS of over 100 MiB kept their versions with a missing chunk, an
 of 200 ms in plain Matroska gave 410 during playback. A stricter criterion would still end the versions of ordinary variable-rate recordings.
 
 **Short audio streams** had no track. The probe now stores the IDs of all streams that it has seen, including those that it has rejected. A job that reads two packets of another audio stream
-asks for a full probe. COST
+asks for a full probe. A cold seek in ordinary MPEG-TS took 0.27 s, against 0.30 s, and a flipped bit of a PID or a missing chunk started no version.
 
-**Small Matroska** of 24 or 25 fps was scanned only if its header or first frames suggested a higher rate, so a 30 fps passage lost frames. Up to 32 MiB, the probe now reads the times of all blocks. COST2
-A scan with ffprobe was tried first: with a missing chunk, it raised the start from 3.0 to 5.1 s.
+**Small Matroska** of 24 or 25 fps was scanned only if its header or first frames suggested a higher rate, so a 30 fps passage lost frames. Up to 32 MiB, the probe now reads the times of all blocks.
+That of 31 MB of MPEG-4 reads 29 MiB instead of 11, and takes 0.67 s instead of 0.62. H.264 was read whole already.
 
 **Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`, `TestShortStreamBetweenTheSamplesIsPlayed`, `TestFasterPassageOfSmallMatroskaKeepsItsFrames`.
 Expected to fail: `TestFasterPassageBetweenTheSamplesKeepsItsFrames`.

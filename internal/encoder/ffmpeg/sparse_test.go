@@ -251,11 +251,11 @@ func TestLateFLVAudioOutlastsTheVideo(t *testing.T) {
 	require.InDelta(t, 40, title.Manifest.Duration.Seconds(), 0.2)
 }
 
-func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
-	t.Parallel()
+// generateDisplacedAudio returns 600 s of Matroska video, whose audio lasts audioSeconds.
+func generateDisplacedAudio(t *testing.T, audioSeconds int) []byte {
 	var joined []byte
 	// The audio from 100 to 400 s is stored before the video of that time.
-	for _, bounds := range [][]any{{0, 100, 0, 400}, {100, 600, 400, 600}} {
+	for _, bounds := range [][]any{{0, 100, 0, 400}, {100, 600, 400, audioSeconds}} {
 		part := generateFile(t, "mkv", "-f lavfi -i color=s=480x360:r=1:d=600 -f lavfi -i sine=r=8000:d=600 -vf trim=%d:%d "+
 			"-af atrim=%d:%d -fps_mode vfr -max_interleave_delta 0 -c:v rawvideo -c:a pcm_s16le -live 1", bounds...)
 		if joined != nil {
@@ -265,7 +265,32 @@ func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
 		}
 		joined = append(joined, part...)
 	}
-	title := probeTitle(t, generateFile(t, "mkv", "-i %s -c copy -max_interleave_delta 1", writeTemporaryFile(t, "a.mkv", joined)))
+	return generateFile(t, "mkv", "-i %s -c copy -max_interleave_delta 1", writeTemporaryFile(t, "a.mkv", joined))
+}
+
+func removeDurationTags(data []byte) []byte {
+	return bytes.ReplaceAll(data, []byte("DURATION"), []byte("OTHERTAG"))
+}
+
+func TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, removeDurationTags(generateDisplacedAudio(t, 450)))
+	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
+	expectSymptom(t, peak < 0.01, "segment 195 is silent")
+}
+
+func TestShortMatroskaAudioWithoutATagNeedsNoFullRead(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, removeDurationTags(
+		generateFile(t, "mkv", "-f lavfi -i color=s=480x360:r=1:d=600 -f lavfi -i sine=d=9 -c:v rawvideo -c:a flac")))
+	title.file.readBytes.Store(0)
+	title.encodeWithInit(t, firstAudioTrack, 290)
+	require.Less(t, title.file.readBytes.Load(), int64(80<<20))
+}
+
+func TestDisplacedMatroskaAudioIsNotSilent(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateDisplacedAudio(t, 600))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 10))), float32(0.05))
 	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
 	require.Greater(t, peak, float32(0.05))

@@ -1,12 +1,14 @@
 package matroska
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -71,23 +73,58 @@ type audioGap struct {
 	ownOffset int64
 	// ownTicks is the timestamp of that block in a forward search.
 	ownTicks int64
+	// isUnbounded caches a negative result of endsEarly.
+	isUnbounded bool
 }
 
 // isLong reports whether the search ends at offset, where the other tracks are distanceTicks beyond the time range.
 // Between the first and the last block of a track, only its neighbouring blocks prove a gap.
 func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 	timeRange, timescale := g.search.timeRange, g.search.index.Timescale
-	if timeRange.Kind != segment.KindAudio || max(offset-g.ownOffset, g.ownOffset-offset) < maxAudioGapBytes ||
+	if timeRange.Kind != segment.KindAudio || g.isUnbounded || max(offset-g.ownOffset, g.ownOffset-offset) < maxAudioGapBytes ||
 		distanceTicks < timescale.ConvertToTicks(media.MaxInterleaveError) {
 		return false, nil
 	} else if timeRange.End < timeRange.Stream.Start || offset < min(g.ownOffset, timeRange.Stream.FirstPacketOffset) {
 		return true, nil
 	}
 	duration, err := g.search.readTaggedDuration()
+	if duration == 0 && err == nil {
+		endsEarly, err := g.search.endsEarly()
+		g.isUnbounded = !endsEarly
+		return endsEarly, err
+	}
 	// ffmpeg counts the duration from timestamp 0, and mkvmerge from the first block.
 	end, ownTime := max(timeRange.Stream.Start, 0)+duration, timescale.ConvertToDuration(g.ownTicks)
 	hasLastBlock := min((duration-ownTime).Abs(), end-ownTime) < maxLastBlockDuration
 	return duration > 0 && (timeRange.Start > end || hasLastBlock), err
+}
+
+// endsEarly reports whether the track is not far ahead of the first cues, and has no block among those of the last minute.
+func (s *trackSearch) endsEarly() (bool, error) {
+	if s.index.CuePage == nil {
+		return false, nil
+	}
+	page, err := s.loadPage(*s.index.CuePage)
+	if err != nil {
+		return false, err
+	}
+	cues := slices.Collect(container.DecodeSamples(page))
+	second, last := cues[min(1, len(cues)-1)], cues[len(cues)-1]
+	maxDistance, isInterleaved := s.index.Timescale.ConvertToTicks(media.MaxInterleaveError), true
+	err = s.scanTrack(s.index.FirstCluster, func(isOwn bool, sample container.Sample) bool {
+		isInterleaved = !isOwn || sample.PTS < second.PTS+maxDistance
+		return isInterleaved && sample.Offset < second.Offset
+	})
+	if err != nil || !isInterleaved {
+		return false, err
+	}
+	// A muxer holds back the last seconds of the video, so a delayed track precedes them.
+	offset, err := s.index.findCluster(s.reader, s.loadPage, last.PTS-maxDistance)
+	if err != nil {
+		return false, err
+	}
+	keyframe, err := s.findKeyframe(offset, math.MaxInt64)
+	return err == nil && keyframe == nil, err
 }
 
 // readTaggedDuration returns the DURATION tag of the track, or 0 if it has no reliable one.
