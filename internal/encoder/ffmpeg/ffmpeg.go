@@ -208,7 +208,8 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 			return r.encodeReplacement(ctx, job)
 		} else if r.data.Passages != nil {
 			return r.encodeJoinedVideo(ctx, job)
-		} else if r.data.EditedVideo != nil {
+		}
+		if r.data.EditedVideo != nil {
 			return r.encodeEditedVideo(ctx, job)
 		}
 		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)

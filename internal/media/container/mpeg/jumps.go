@@ -56,7 +56,8 @@ func (w *jumpWatcher) ReadAt(buffer []byte, offset int64) (int, error) {
 	for _, current := range identifyHeaders(end.tail, start, w.description.Format == media.FormatMPEGTS) {
 		if w.isMissedAudio(current, end.tail[current.offset-start:]) {
 			return 0, ErrMissedStream
-		} else if current.id != w.referenceID || current.offset <= end.previous.offset {
+		}
+		if current.id != w.referenceID || current.offset <= end.previous.offset {
 			continue
 		} else if end.previous.fields != nil {
 			if err := w.checkJump(end.previous, current); err != nil {
