@@ -9,11 +9,12 @@
 **Fix.** If another worker takes claims, the first claim of a probe has `NeedsCompleteProbe`, and is cancelled at its first read of a missing or damaged chunk. The retry publishes
 whatever it can read. Its success does not count against the first worker.
 
-A hedge has the flag too, until another worker has failed, and so has the probe that a gateway starts without a claim during an overload. While a hedge counted as the retry,
+A hedge has the flag too, until any attempt has failed, and so has the probe that a gateway starts without a claim during an overload. While a hedge counted as the retry,
 a faulty worker could overtake a healthy one whose read took 6 s: 1 of 16 intact titles got 410.
 
 **Cost.** A damaged title starts after 2.3-2.4 s on two idle workers, against 2.0 s on one. It took 3.7-3.9 s while the first probe ran to its end.
 If a probe is hedged before it reaches the damage, the retry also waits for the hedge.
-After 2 s without a slot on another worker, the first one can take the retry.
+After 2 s without a result or a slot on another worker, the first one can take the retry. While it could not, a tester (a model) measured a start of 44 s for a damaged title
+beside a worker with hung reads. That now takes 2.2 to 4.2 s, against 2.3 to 3.0 s while a hedge counted as the retry.
 
-**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestProbeWithoutAClaimStopsAtAMissingChunk`.
+**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestAHungProbeDoesNotBlockAnIncompleteHedge`, `TestProbeWithoutAClaimStopsAtAMissingChunk`.

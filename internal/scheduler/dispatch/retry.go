@@ -49,9 +49,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 
 // needsCompleteProbe reports whether another worker must confirm an unreadable chunk that holder finds.
 func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
-	failed := first.track.ensurePending(first.index).failure
-	isUnconfirmed := failed == nil || first.isHedge && slices.Equal(failed.workers, []*worker{holder})
-	return isUnconfirmed && t.pool.findTargetExcept(holder) != nil
+	return first.track.ensurePending(first.index).failure == nil && t.pool.findTargetExcept(holder) != nil
 }
 
 // findTargetExcept returns the best other worker that takes claims, or nil.

@@ -134,3 +134,19 @@ func TestAnIncompleteHedgeOfAProbeNeedsASecondWorker(t *testing.T) {
 	require.False(t, h.advanceTime(time.Second/2, reportSlots)[0].NeedsCompleteProbe)
 	require.Empty(t, h.failures)
 }
+
+func TestAHungProbeDoesNotBlockAnIncompleteHedge(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(1, claim.IdleSlack)
+	h.reportSlots(2, -time.Minute)
+	h.stateDemand(1, demand.Demand{
+		Title: newTitle("a"), Tracks: []segment.Track{segment.TrackManifest},
+		Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
+	})
+	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...) }
+	hedge := h.advanceTime(3*time.Second, reportSlots)[0]
+	h.sendReport(h.holders[hedge.ID], claim.Report{Outcomes: []claim.Outcome{{
+		ID: hedge.ID, Key: getFirstKey(hedge), Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
+	}}})
+	require.False(t, h.advanceTime(3*time.Second, reportSlots)[0].NeedsCompleteProbe)
+}
