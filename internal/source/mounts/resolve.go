@@ -68,6 +68,9 @@ func (t *Table) followElements(
 	base, name string, isConfined bool, visit func(Position) error,
 ) (current string, exists bool, _ error) {
 	current, elements := base, strings.Split(name, "/")
+	var position Position
+	var lookup pathLookup
+	defer lookup.closeBase()
 	for linkCount := 0; len(elements) > 0; {
 		element, parent := elements[0], current
 		if elements = elements[1:]; element == ".." && isConfined && current == base {
@@ -76,13 +79,19 @@ func (t *Table) followElements(
 		if current = path.Join(current, element); element == "" || element == "." || element == ".." {
 			continue
 		}
-		if err := visit(t.locatePath(current)); err != nil {
+		// The cost of locatePath is quadratic in the depth, so an element inherits the mount of its parent.
+		if position.Path == parent && t.entryByPoint[current] == nil {
+			position.Path = current
+		} else {
+			position = t.locatePath(current)
+		}
+		if err := visit(position); err != nil {
 			return current, false, err
 		}
-		info, err := os.Lstat(current)
+		isLink, err := lookup.isSymlink(current)
 		if err != nil {
 			return path.Join(append([]string{current}, elements...)...), false, nil
-		} else if info.Mode()&os.ModeSymlink == 0 {
+		} else if !isLink {
 			continue
 		}
 		target, err := os.Readlink(current)
