@@ -24,3 +24,6 @@ export async function sendRequest(url, { token, ...options } = {}) {
   if (!response.ok) throw new ProblemError(response.status, await response.json().catch(() => ({})));
   return response;
 }
+
+/** @param {number} status An HTTP status code. */
+export const isTransientStatus = (status) => status >= 500 || status === 408 || status === 429;

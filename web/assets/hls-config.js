@@ -1,5 +1,10 @@
 /** @import {default as Hls, CapLevelController, HlsConfig, FragmentLoaderConstructor, Loader, LoaderContext} from "hls.js" */
+/** @import {FragmentLoaderContext, LoaderCallbacks} from "hls.js" */
+import { isTransientStatus } from "./api.js";
 import { findLevel } from "./hls-tracks.js";
+
+// The delay is up to twice this, so that the retries of all viewers do not coincide.
+const MIN_SUBTITLE_RETRY_DELAY_MS = 1000;
 
 /**
  * Returns the hls.js settings for segments that are encoded on demand. journal/web-player.md has the measurements.
@@ -14,9 +19,25 @@ export function createHlsConfig(hlsClass) {
   class TransferTimeLoader extends hlsClass.DefaultConfig.loader {
     /** @param {Parameters<Loader<LoaderContext>["load"]>} parameters */
     load(...parameters) {
-      super.load(...parameters);
+      const [context, config, callbacks] = parameters;
+      const isSubtitleSegment = /** @type {FragmentLoaderContext} */ (context).frag.type === "subtitle";
+      super.load(context, config, isSubtitleSegment ? this.#interceptTransientErrors(callbacks) : callbacks);
       const { loading } = this.stats;
       Object.defineProperty(loading, "start", { get: () => loading.first || performance.now(), set() {} });
+    }
+
+    /**
+     * Reports a timeout or transient error to callbacks as a delayed abort. hls.js then requests the segment
+     * for the current position, and keeps loading the other tracks.
+     * @param {LoaderCallbacks<LoaderContext>} callbacks
+     * @returns {LoaderCallbacks<LoaderContext>}
+     */
+    #interceptTransientErrors(callbacks) {
+      const scheduleAbort = () => setTimeout(() => this.abort(), MIN_SUBTITLE_RETRY_DELAY_MS * (1 + Math.random()));
+      return {
+        ...callbacks, onTimeout: scheduleAbort,
+        onError: (error, ...details) => (!error.code || isTransientStatus(error.code) ? scheduleAbort() : callbacks.onError(error, ...details)),
+      };
     }
 
     /** Replaces the request, as a retry does. hls.js sees one load, so it does not choose a rendition again. */

@@ -1,5 +1,5 @@
 // What both pages share: requests that carry a token, and the display of errors.
-import { ProblemError, sendRequest } from "./api.js";
+import { isTransientStatus, ProblemError, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
 import { getToken, reloadWithToken, replaceRefusedToken } from "./tokens.js";
 
@@ -38,7 +38,7 @@ const isNetworkError = (error) => error instanceof TypeError || error instanceof
 
 /** @param {unknown} error */
 export function isTransientError(error) {
-  return error instanceof ProblemError ? error.status >= 500 || error.status === 408 || error.status === 429 : isNetworkError(error);
+  return error instanceof ProblemError ? isTransientStatus(error.status) : isNetworkError(error);
 }
 
 /** @param {unknown} error */

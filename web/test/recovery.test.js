@@ -44,6 +44,20 @@ describe("playback", { concurrency: 2 }, () => {
       await waitForVideo(page, "video.playbackRate === 1.5 && video.textTracks[0].activeCues?.length");
       assert.ok(await page.locator("#notice").isHidden());
     });
+
+    test(`keeps loading video while only subtitle segments fail with ${name}`, async (testContext) => {
+      const page = await createPage(testContext);
+      let titleRequestCount = 0;
+      page.on("request", (request) => (titleRequestCount += Number(request.url().endsWith("/v1/titles/film.mkv"))));
+      await page.route(/\.vtt/, failRequest);
+      await Promise.all([page.waitForRequest(/\.vtt/), page.goto("/?title=film.mkv&subtitles=subtitles-0")]);
+      await page.waitForRequest(/\.vtt/);
+      await waitForPosition(page, 0);
+      assert.equal(titleRequestCount, 1, "the player has stopped and resumed loading");
+
+      await page.unroute(/\.vtt/);
+      await waitForVideo(page, "video.textTracks[0].activeCues?.length");
+    });
   }
 
   test("keeps its buffer through an outage, and shows no error", async (testContext) => {
