@@ -1005,8 +1005,11 @@ type NodeState struct {
 	DiskFault string `protobuf:"bytes,41,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// A read of the node's disk is overdue, so readers should prefer the other nodes.
 	HasStalledReads bool `protobuf:"varint,42,opt,name=has_stalled_reads,json=hasStalledReads,proto3" json:"has_stalled_reads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The members that answer this node's heartbeats, and those that have not for several seconds. Only status uses them.
+	ReachableNodes   uint32 `protobuf:"varint,50,opt,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
+	UnreachableNodes uint32 `protobuf:"varint,51,opt,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1247,6 +1250,20 @@ func (x *NodeState) GetHasStalledReads() bool {
 		return x.HasStalledReads
 	}
 	return false
+}
+
+func (x *NodeState) GetReachableNodes() uint32 {
+	if x != nil {
+		return x.ReachableNodes
+	}
+	return 0
+}
+
+func (x *NodeState) GetUnreachableNodes() uint32 {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return 0
 }
 
 type ColdTierState struct {
@@ -1907,7 +1924,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x81\t\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd7\t\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -1949,7 +1966,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vincarnation\x18( \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x18) \x01(\tR\tdiskFault\x12*\n" +
-	"\x11has_stalled_reads\x18* \x01(\bR\x0fhasStalledReads\"\xd9\x01\n" +
+	"\x11has_stalled_reads\x18* \x01(\bR\x0fhasStalledReads\x12'\n" +
+	"\x0freachable_nodes\x182 \x01(\rR\x0ereachableNodes\x12+\n" +
+	"\x11unreachable_nodes\x183 \x01(\rR\x10unreachableNodes\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +

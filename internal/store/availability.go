@@ -29,6 +29,8 @@ const (
 	maxExtraStallSeconds = 0.5
 	// idleBytesPerSecond is the lowest speed, so that all nodes of an idle store are equally fast.
 	idleBytesPerSecond = 100e3
+	// linkTimeout is the time without a heartbeat response after which status reports the link to a peer.
+	linkTimeout = 5 * time.Second
 )
 
 // availabilityTracker derives this node's vote on which nodes should get shards.
@@ -88,6 +90,18 @@ func (t *availabilityTracker) updateVote(
 		t.current = model.Availability{Live: live, Slow: slow &^ unmeasured}
 	}
 	return t.current
+}
+
+// classifyLinks returns the members that were reachable at the last updateVote, and those that had not been for linkTimeout.
+func (t *availabilityTracker) classifyLinks(members model.NodeSet) (reachable, unreachable model.NodeSet) {
+	for _, node := range members.ListIDs() {
+		if history := t.nodes[node]; history.lastState != nil {
+			reachable |= model.NewNodeSet(node)
+		} else if history.stateAge >= linkTimeout {
+			unreachable |= model.NewNodeSet(node)
+		}
+	}
+	return reachable, unreachable
 }
 
 // findStalledNodes finds what speeds cannot show: an idle node is as slow as one whose disk or proposals hang.

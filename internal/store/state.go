@@ -113,6 +113,8 @@ func (s *server) collectState() *storepb.NodeState {
 	state.AcceptsShards = status.CanWrite && !isDiskFailing && s.shards.GetFault() == nil
 	vote := s.availability.updateVote(state, s.writer.Pool.GetMembers(), replicated)
 	state.LiveNodes, state.SlowNodes = uint32(vote.Live), uint32(vote.Slow)
+	reachable, unreachable := s.availability.classifyLinks(replicated.GetMemberSet())
+	state.ReachableNodes, state.UnreachableNodes = uint32(reachable), uint32(unreachable)
 	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}

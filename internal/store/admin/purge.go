@@ -213,18 +213,26 @@ func (c *Client) PurgeColdVersions(ctx context.Context, titles []*storepb.TitleU
 	return nil
 }
 
+// maxPeerStateAge bounds the time until a client has received the states in which a node's peers report its stop.
+const maxPeerStateAge = 3 * time.Second
+
 // WaitReclaimed returns once every member that is not declared lost has applied all earlier deletions, and has erased
 // their shards and those of failed uploads. It passes the cause of each failed attempt to onRetry, one at a time.
 func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
 	members, err := c.pool.WaitForMembers(ctx)
 	var mutex sync.Mutex
 	var waits errgroup.Group
+	startTime := time.Now()
 	for _, member := range members {
 		waits.Go(func() error {
 			return wait.NewBackoff(statusPollInterval, statusPollInterval).Retry(ctx, func() bool {
 				current, isMember := c.pool.FindMember(member.ID)
 				if !isMember {
 					return true // It was removed meanwhile.
+				}
+				if current.GetReachableState() == nil && !current.IsLost && time.Since(startTime) < maxPeerStateAge &&
+					storeclient.IsReachableFromPeers(c.pool.GetMembers(), member.ID) {
+					return false // The cause is not known yet: the peers' states may predate a stop of the node.
 				}
 				failure := c.waitNodeReclaimed(ctx, current)
 				if failure != nil {
@@ -249,6 +257,6 @@ func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member)
 	case member.IsLost:
 		return nil
 	default:
-		return errors.New(storeclient.DescribeUnreachableNode(member.ID))
+		return errors.New(storeclient.DescribeUnreachableNode(c.pool.GetMembers(), member.ID))
 	}
 }

@@ -89,10 +89,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	newest := c.pool.GetNewestState()
 	status := Status{IsWritable: true, FaultTolerance: int(newest.RepairedTolerance), ColdTier: c.describeColdTier()}
 	status.SegmentCount = int64(newest.EntryCount)
-	if err := c.CheckReadiness(); err != nil {
+	if err = c.CheckReadiness(); err == nil {
+		status.Advice, err = listAdvice(members), checkDisks(members)
+	}
+	if err != nil {
 		status.IsWritable, status.WaitingFor = false, err.Error()
-	} else {
-		status.Advice = listAdvice(members)
 	}
 	if c.isFreeingSpace() {
 		status.Advice = slices.DeleteFunc(status.Advice, func(advice string) bool { return advice == model.ErrFull.Error() })
@@ -125,14 +126,20 @@ func listAdvice(members []transport.Member) (advice []string) {
 	for _, member := range members {
 		state := member.GetReachableState()
 		if state == nil && !member.IsLost {
-			advice = append(advice, DescribeUnreachableNode(member.ID))
+			advice = append(advice, DescribeUnreachableNode(members, member.ID))
+		}
+		if peers := findReporters(members, member.ID, (*storepb.NodeState).GetUnreachableNodes); state != nil && len(peers) > 0 {
+			advice = append(advice, fmt.Sprintf("the link from store nodes %d to store node %d is down: check the network", peers, member.ID))
 		}
 		if state.GetWaitingFor() == "" {
 			advice = append(advice, state.GetAdvice()...)
 		}
 		if fault := state.GetDiskFault(); fault != "" {
-			advice = append(advice, fmt.Sprintf("store node %d has a failing disk (%s): repair or replace it, "+
-				"or stop the node and run `playhead store declare-lost %[1]d`", member.ID, fault))
+			action := fmt.Sprintf("repair or replace it, or stop the node and run `playhead store declare-lost %d`", member.ID)
+			if checkDisks(members) != nil {
+				action = "repair it and keep its data, because too few other disks work"
+			}
+			advice = append(advice, fmt.Sprintf("store node %d has a failing disk (%s): %s", member.ID, fault, action))
 		}
 		if state.GetRepair().GetHasDestroyedEntries() {
 			advice = append(advice, destroyedAdvice)
@@ -152,8 +159,43 @@ func listAdvice(members []transport.Member) (advice []string) {
 }
 
 // DescribeUnreachableNode returns the advice for a member that is unreachable and not declared lost.
-func DescribeUnreachableNode(id model.NodeID) string {
+func DescribeUnreachableNode(members []transport.Member, id model.NodeID) string {
+	if IsReachableFromPeers(members, id) {
+		return fmt.Sprintf("store node %d is unreachable from this process, but answers other store nodes: check the network", id)
+	}
 	return fmt.Sprintf("store node %d is unreachable: start it, or run `playhead store declare-lost %[1]d`", id)
+}
+
+// IsReachableFromPeers reports whether node id answered the heartbeats of any reachable member, as of that member's last state.
+func IsReachableFromPeers(members []transport.Member, id model.NodeID) bool {
+	return len(findReporters(members, id, (*storepb.NodeState).GetReachableNodes)) > 0
+}
+
+// findReporters returns the reachable members for whose state getNodes returns a model.NodeSet that contains id.
+func findReporters(members []transport.Member, id model.NodeID, getNodes func(*storepb.NodeState) uint32) (reporters []model.NodeID) {
+	for _, member := range members {
+		if model.NodeSet(getNodes(member.GetReachableState())).Contains(id) {
+			reporters = append(reporters, member.ID)
+		}
+	}
+	return reporters
+}
+
+// checkDisks fails if disk faults leave too few running members for a publish.
+func checkDisks(members []transport.Member) error {
+	var faulty []model.NodeID
+	workingCount := 0
+	for _, member := range members {
+		if state := member.GetReachableState(); state.GetDiskFault() != "" {
+			faulty = append(faulty, member.ID)
+		} else if state != nil || IsReachableFromPeers(members, member.ID) {
+			workingCount++
+		}
+	}
+	if len(faulty) > 0 && workingCount <= transport.GetFaultTolerance(members) {
+		return fmt.Errorf("new segments wait for the failing disks of store nodes %d", faulty)
+	}
+	return nil
 }
 
 func describeHealth(member transport.Member, state, newest *storepb.NodeState) string {
