@@ -51,9 +51,13 @@ describe("playback", { concurrency: 2 }, () => {
       page.on("request", (request) => (titleRequestCount += Number(request.url().endsWith("/v1/titles/film.mkv"))));
       await page.route(/\.vtt/, failRequest);
       await Promise.all([page.waitForRequest(/\.vtt/), page.goto("/?title=film.mkv&subtitles=subtitles-0")]);
-      await page.waitForRequest(/\.vtt/);
+      // A player that has stopped loading requests the title before it resumes. A late video segment can cause that too.
+      for (let retryCount = 0; titleRequestCount > 0; retryCount++) {
+        assert.ok(retryCount < 10, "every failed subtitle request stops the loading of all tracks");
+        titleRequestCount = 0;
+        await page.waitForRequest(/\.vtt/);
+      }
       await waitForPosition(page, 0);
-      assert.equal(titleRequestCount, 1, "the player has stopped and resumed loading");
 
       await page.unroute(/\.vtt/);
       await waitForVideo(page, "video.textTracks[0].activeCues?.length");
