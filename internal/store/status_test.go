@@ -23,7 +23,8 @@ func TestStatusNamesACutLinkBetweenStoreNodes(t *testing.T) {
 	links := c.controlPeerLinks()
 	followers := c.listLeaderFirst()[1:]
 	links.cutLinks(followers[0], followers[1])
-	c.waitForAdvice(fmt.Sprintf("the link from store nodes [%d] to store node %d is down", followers[0].config.ID, followers[1].config.ID))
+	c.waitForAdvice(fmt.Sprintf("the link from store nodes [%d] to store node %d is down",
+		followers[0].config.ID, followers[1].config.ID))
 }
 
 func TestStatusAdvisesDeclareLostOnlyIfNoPeerReachesTheNode(t *testing.T) {

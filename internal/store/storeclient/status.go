@@ -129,7 +129,8 @@ func listAdvice(members []transport.Member) (advice []string) {
 			advice = append(advice, DescribeUnreachableNode(members, member.ID))
 		}
 		if peers := findReporters(members, member.ID, (*storepb.NodeState).GetUnreachableNodes); state != nil && len(peers) > 0 {
-			advice = append(advice, fmt.Sprintf("the link from store nodes %d to store node %d is down: check the network", peers, member.ID))
+			advice = append(advice, fmt.Sprintf("the link from store nodes %d to store node %d is down: check the network",
+				peers, member.ID))
 		}
 		if state.GetWaitingFor() == "" {
 			advice = append(advice, state.GetAdvice()...)
@@ -172,7 +173,9 @@ func IsReachableFromPeers(members []transport.Member, id model.NodeID) bool {
 }
 
 // findReporters returns the reachable members for whose state getNodes returns a model.NodeSet that contains id.
-func findReporters(members []transport.Member, id model.NodeID, getNodes func(*storepb.NodeState) uint32) (reporters []model.NodeID) {
+func findReporters(
+	members []transport.Member, id model.NodeID, getNodes func(*storepb.NodeState) uint32,
+) (reporters []model.NodeID) {
 	for _, member := range members {
 		if model.NodeSet(getNodes(member.GetReachableState())).Contains(id) {
 			reporters = append(reporters, member.ID)
