@@ -1,16 +1,21 @@
-# The newest commits can be unreadable after a quorum loss
+# The newest commits were unreadable after a quorum loss
 
-**Found by:** a review (by a model) of the journal and the documents.
+**Found by** a review (by a model) of the journal and the documents.
 
-**Tried:** All three nodes were killed at once, and two were started again: 6 runs under 8 publishers, with 3,016 ready
-segments, and 6 runs just after a single fetch. Every segment was readable, before and after `declare-lost`.
+**Symptom.** If most nodes crashed within 10 ms of a commit, and one stayed down, that segment answered 503 until `declare-lost`. The simulation shows it,
+and so did real nodes with a rewound commit index. Twelve kills of all three real nodes, with 3,016 ready segments, had not hit that window.
 
-**Result:** It did not occur, although the window of one tick and one sync exists. It needs a majority to fail at once, and
-loses nothing: the entries are on a majority's disks, and are served once the remaining nodes return or are declared lost.
-[consensus-recovery.md](consensus-recovery.md) explains why neither those reads nor commits can safely start sooner.
+**Cause.** Nodes applied an entry before they had synced its commit index. No rule for reads can make up for that. Let node 1 hold an entry that node 2 lacks,
+while node 3 is down. Either 1 and 3 committed it, or 2 and 3 replaced it and 2 has an old disk. The running nodes have the same inputs in both cases.
 
-**Open.** With the commit index of two stopped nodes rewound, as after a crash in that window, a ready segment answered 503, and had its bytes
-after `declare-lost`. Only a second round trip and sync before every ready report would close it, which was not tried.
-No rule for reads can. Let node 1 hold an entry that node 2 lacks, while node 3 is down. Either 1 and 3 committed it, or 2 and 3 replaced it and
-2 has an old disk. The running nodes have the same inputs in both cases, and in the second the entry can be a second version.
-`TestMajorityServesItsNewestCommitsAfterAQuorumLoss` in e2e is expected to fail.
+**Fix.** Followers sync a new commit index at once, and report it. The leader announces the highest that a majority has, and nodes apply commands only up to it.
+A read barrier waits only behind a command. A node of an earlier release counts as synced, so a rolling upgrade keeps the old window.
+
+**Limit.** A node without a leader applies all committed entries, because Raft starts no election with an unapplied change of the members. A segment that first becomes
+visible there has the old window, if that node then fails too and the others restart without it.
+
+**Cost.** One more round trip and sync for each commit. On three shared cores, one run of `BenchmarkCommit` fell from 39,700 to 36,800 commits/s,
+and at 200 commits/s with round trips and syncs of 3 ms, the median rose from 13 to 23 ms. The saturation tests pass unchanged.
+
+**Tests.** `TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash` in the simulation, which fails without the fix.
+`TestMajorityServesItsNewestCommitsAfterAQuorumLoss` in e2e kills real nodes. It no longer rewinds their commit index, which stood for the unsynced write.

@@ -186,8 +186,12 @@ type Message struct {
 	//	*Message_RemovalNotice
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// The fields of the model.Position of the sender's index.
-	AppliedIndex  uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	EpochId       uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	EpochId      uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	// The commit index on the sender's disk. Earlier releases omit it. A message without a body only reports these two.
+	SyncedCommit *uint64 `protobuf:"varint,16,opt,name=synced_commit,json=syncedCommit,proto3,oneof" json:"synced_commit,omitempty"`
+	// The highest commit index that the sender knows to be on the disks of a majority.
+	StableIndex   uint64 `protobuf:"varint,17,opt,name=stable_index,json=stableIndex,proto3" json:"stable_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +348,20 @@ func (x *Message) GetAppliedIndex() uint64 {
 func (x *Message) GetEpochId() uint64 {
 	if x != nil {
 		return x.EpochId
+	}
+	return 0
+}
+
+func (x *Message) GetSyncedCommit() uint64 {
+	if x != nil && x.SyncedCommit != nil {
+		return *x.SyncedCommit
+	}
+	return 0
+}
+
+func (x *Message) GetStableIndex() uint64 {
+	if x != nil {
+		return x.StableIndex
 	}
 	return 0
 }
@@ -1030,7 +1048,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xa1\x05\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\x80\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -1049,8 +1067,11 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusal\x12M\n" +
 	"\x0eremoval_notice\x18\x0f \x01(\v2$.playhead.consensus.v1.RemovalNoticeH\x00R\rremovalNotice\x12#\n" +
 	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x19\n" +
-	"\bepoch_id\x18\x0e \x01(\x06R\aepochIdB\x06\n" +
-	"\x04body\"4\n" +
+	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x12(\n" +
+	"\rsynced_commit\x18\x10 \x01(\x04H\x01R\fsyncedCommit\x88\x01\x01\x12!\n" +
+	"\fstable_index\x18\x11 \x01(\x04R\vstableIndexB\x06\n" +
+	"\x04bodyB\x10\n" +
+	"\x0e_synced_commit\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd1\x02\n" +

@@ -16,16 +16,30 @@ const maxApplyBytes = 1 << 20
 // applier runs one apply job while the entries of the next accumulate.
 type applier struct {
 	entries   []*raftpb.Entry
-	callbacks []func()
+	callbacks []applyCallback
 	isBusy    bool
 }
 
+// applyCallback runs once the entry at logIndex is applied.
+type applyCallback struct {
+	logIndex uint64
+	run      func()
+}
+
 func (r *Replica) startApply() {
-	entries, callbacks := r.applier.entries, r.applier.callbacks
-	if r.applier.isBusy || len(entries) == 0 {
+	pending := &r.applier
+	if pending.isBusy || len(pending.entries) == 0 {
 		return
 	}
-	r.applier = applier{isBusy: true}
+	entries := pending.entries[:r.countApplicableEntries(pending.entries)]
+	if len(entries) == 0 {
+		return
+	}
+	var callbacks []func()
+	for len(pending.callbacks) > 0 && pending.callbacks[0].logIndex <= entries[len(entries)-1].GetIndex() {
+		callbacks, pending.callbacks = append(callbacks, pending.callbacks[0].run), pending.callbacks[1:]
+	}
+	pending.entries, pending.isBusy = pending.entries[len(entries):], true
 	var (
 		ids     []batchID
 		results [][]index.Result

@@ -140,5 +140,6 @@ func (r *Replica) sendToAddress(to model.NodeID, address string, message *consen
 	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
 	position := r.state.GetPosition()
 	message.AppliedIndex, message.EpochId = position.AppliedIndex, position.EpochID
+	message.SyncedCommit, message.StableIndex = new(r.Storage.Log.GetMetadata().Commit), r.stability.index
 	r.Environment.Send(address, message)
 }

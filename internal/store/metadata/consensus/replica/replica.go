@@ -109,6 +109,7 @@ type Replica struct {
 	isDraining  bool
 	writer      logWriter
 	applier     applier
+	stability   stability
 	checkpoint  checkpoint
 	proposals   proposalQueue
 }
@@ -174,6 +175,7 @@ func (r *Replica) Flush() {
 		if r.voter != nil {
 			r.voter.submitProposals()
 			r.voter.processReady()
+			r.voter.advanceStableIndex()
 		}
 		r.startApply()
 		hasProgress = r.startWrite()
@@ -185,6 +187,7 @@ func (r *Replica) Step(message *consensuspb.Message) {
 	if !r.acceptMessage(message) {
 		return
 	}
+	r.stability.observeMessage(message)
 	switch body := message.GetBody().(type) {
 	case *consensuspb.Message_Poll:
 		if r.hasReplayed {

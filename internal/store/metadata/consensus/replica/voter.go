@@ -141,7 +141,11 @@ func (v *voter) routeMessage(message *raftpb.Message) {
 		v.writer.addCallback(func() { v.routeResponses(message) })
 	case raft.LocalApplyThread:
 		v.applier.entries = append(v.applier.entries, message.GetEntries()...)
-		v.applier.callbacks = append(v.applier.callbacks, func() { v.routeResponses(message) })
+		lastIndex := v.applier.entries[len(v.applier.entries)-1].GetIndex()
+		v.applier.callbacks = append(v.applier.callbacks, applyCallback{lastIndex, func() { v.routeResponses(message) }})
+		if v.countApplicableEntries(message.GetEntries()) < len(message.GetEntries()) {
+			v.writer.isCommitDue = true
+		}
 	case uint64(v.ID):
 		_ = v.raft.Step(message) // A local response cannot be refused.
 	default:

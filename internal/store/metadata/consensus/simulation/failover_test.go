@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -104,6 +105,32 @@ func TestElectionFinishesWhenEverySyncTakesHalfASecond(t *testing.T) {
 			leader := sim.findLeader()
 			leader.crash()
 			sim.commitBarrier(sim.nodes[leader.id%5])
+		})
+		require.NoError(t, violation)
+	}
+}
+
+func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testing.T) {
+	for seed := range uint64(12) {
+		_, violation := simulate(seed, []int{3, 5}[seed%2], discardLogger, func(sim *cluster) {
+			sim.waitUntilWritable(sim.nodes)
+			proposer, appliedIndex := pickOne(sim, sim.nodes...), uint64(0)
+			sim.scheduleRepeatedly(20*time.Millisecond, sim.now+time.Second, func() {
+				proposer.propose(func([]index.Result) { appliedIndex = sim.checker.acknowledgedIndex }, index.AbortUploads{})
+			})
+			sim.requireProgress("a commit", func() bool { return appliedIndex > 0 })
+			for _, node := range sim.nodes {
+				node.crash()
+			}
+			majority := sim.nodes[:len(sim.nodes)/2+1]
+			for _, node := range majority {
+				node.start()
+			}
+			for _, node := range majority {
+				sim.requireProgress("reads", func() bool { return node.getStatus().CanRead })
+				checkProperty(node.process.storage.Index.GetState().AppliedIndex >= appliedIndex,
+					"node %d lacks entry %d", node.id, appliedIndex)
+			}
 		})
 		require.NoError(t, violation)
 	}
