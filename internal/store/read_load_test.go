@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -104,32 +102,24 @@ func TestReadsAndRepairsCauseNoLatePublish(t *testing.T) {
 }
 
 func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
-	// Each message of an election waits for 55 ms behind the reads.
-	const phaseDuration, electionDuration = 2 * time.Second, 500 * time.Millisecond
-	checkPhase := func(name string, maxLatency time.Duration) time.Duration {
-		latency := f.measurePhase(name, phaseDuration).getLatency(100)
-		assert.Less(f.t, latency, maxLatency)
-		return latency
-	}
+	const phaseDuration = 2 * time.Second
+	checkPhase := func(name string) { assert.Less(f.t, f.measurePhase(name, phaseDuration).getLatency(100), maxTimelyLatency) }
 	f.startWorkers()
 	f.offerLoad(bytesPerSecond)
 	_, readBytes := f.startGateways(8, 0, 3*phaseDuration)
-	checkPhase("reads", maxTimelyLatency)
+	checkPhase("reads")
 	destroyed := f.listLeaderFirst()[:2]
 	killNodes(destroyed...)
-	faultLatency := checkPhase("fault", maxTimelyLatency+electionDuration)
+	checkPhase("fault")
 	destroyNodes(destroyed...)
 	startNodes(destroyed...)
-	checkPhase("recovery", maxTimelyLatency)
-	checkPhase("repair", maxTimelyLatency)
+	checkPhase("recovery")
+	checkPhase("repair")
 	readGoodput := float64(readBytes.Load()) / (3 * phaseDuration.Seconds())
 	repairCount := destroyed[0].getCounter("playhead_store_repairs_total")
 	f.t.Logf("reads: %.2f MB/s, then %.0f repairs", readGoodput/1e6, repairCount)
 	assert.Greater(f.t, readGoodput, 2*bytesPerSecond)
 	assert.Positive(f.t, repairCount)
-	if faultLatency >= maxTimelyLatency {
-		knownbug.Report(f.t, fmt.Errorf("a publish took %v during the election, expected less than %v", faultLatency, maxTimelyLatency))
-	}
 }
 
 // The reads in flight need 13 s of the links, which exceeds the timeout for an unresponsive tier.

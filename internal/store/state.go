@@ -27,6 +27,8 @@ const (
 	replacementReserveBytes = indexReserveBytes / 2
 	// writeFailureBackoff is the time after a failed write for which uploads leave this node out.
 	writeFailureBackoff = 2 * time.Second
+	// electionDuration covers an election and the commits that have waited for it.
+	electionDuration = 500 * time.Millisecond
 	// maxDiskStall is the duration of one read or write from which the disk counts as failed.
 	maxDiskStall = 5 * time.Second
 	// maxReadStall is the duration of one read from which readers avoid the node.
@@ -72,6 +74,10 @@ func (s *server) refreshState() {
 	previous := s.state.Swap(state)
 	if previous.GetSlowNodes() != state.SlowNodes {
 		s.logger.Warn("the set of slow store nodes changed", "nodes", fmt.Sprintf("%d", model.NodeSet(state.SlowNodes).ListIDs()))
+	}
+	if previous.GetLeaderId() != 0 && state.LeaderId == 0 {
+		_, outbound := s.exchange.GetQueues()
+		outbound.DrainLink(electionDuration) // Each message of the election would wait behind the reads.
 	}
 	if previous.GetDiskFault() == "" && state.DiskFault != "" {
 		s.logger.Error("the disk is failing", "fault", state.DiskFault)

@@ -30,6 +30,8 @@ const (
 	// Repairs have a limit of their own, with repairShare of the target duration and of the other
 	// bounds. So they use an idle link, but build little queue in front of the next publish.
 	repairShare = 0.25
+	// drainedShare of a limit that builds targetDelay still fills a link whose round trip is half of targetDelay.
+	drainedShare = 1.0 / 3
 	// maxHeldBytes bounds the data that has arrived and waits for the disk or the index.
 	maxHeldBytes = 64 << 20
 	// maxPeerSilence is twice the longest heartbeat interval.
@@ -85,6 +87,8 @@ type Queue struct {
 	isLinkPrompt                 bool
 	repairTransitBytes           int
 	limitBytes, repairLimitBytes float64
+	// limitBytes does not grow before drainEndTime.
+	drainEndTime time.Time
 	// reservedBytes is a lower bound of limitBytes.
 	reservedBytes           float64
 	transitBytes, heldBytes int
@@ -146,6 +150,15 @@ func (q *Queue) ReserveBytes(byteCount float64) {
 	q.limitBytes = max(q.limitBytes, q.reservedBytes)
 }
 
+// DrainLink shortens the queue of the link, if it has one, for duration.
+func (q *Queue) DrainLink(duration time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isLinkPrompt && time.Now().After(q.drainEndTime) {
+		q.limitBytes, q.drainEndTime = max(drainedShare*q.limitBytes, minLimitBytes), time.Now().Add(duration)
+	}
+}
+
 func (q *Queue) hasRoomLocked(peer *Peer, priority storepb.Priority) bool {
 	ignoredBytes := 0
 	if peer != q.localPeer {
@@ -195,7 +208,7 @@ func (q *Queue) grantTransferLocked(transfer *Transfer) {
 
 // adjustLimitLocked is the controller of LEDBAT (RFC 6817). The clamp keeps a minority of slow peers from lowering the limit.
 func (q *Queue) adjustLimitLocked(delivered *Transfer) {
-	limitBytes, scale, hasDemand := &q.limitBytes, 1.0, q.waitingCount > 0
+	limitBytes, scale, hasDemand := &q.limitBytes, 1.0, q.waitingCount > 0 && time.Now().After(q.drainEndTime)
 	if delivered.Priority == storepb.Priority_REPAIR {
 		limitBytes, scale, hasDemand = &q.repairLimitBytes, repairShare, len(q.waitingPeers) > 0
 	}

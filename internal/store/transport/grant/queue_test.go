@@ -70,6 +70,28 @@ func TestHeldBytesStopAllButStartedTransfers(t *testing.T) {
 	require.Equal(t, inTransit, urgent.state)
 }
 
+func TestDrainLowersTheLimitOfAQueueingLinkForItsDuration(t *testing.T) {
+	const limitBytes = 30 * minLimitBytes
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(200 * time.Nanosecond)
+		q.limitBytes = limitBytes
+		q.Tick(0)
+		q.DrainLink(time.Second)
+		require.Equal(t, limitBytes, q.Tick(targetDelay).LimitBytes)
+		q.DrainLink(time.Second)
+		q.DrainLink(time.Second)
+		var transfers [3]*Transfer
+		for index := range transfers {
+			transfers[index] = addTransfer(q.NewPeer(), limitBytes, storepb.Priority_URGENT, 0)
+		}
+		transfers[0].Finish(true)
+		require.InDelta(t, drainedShare*limitBytes, q.limitBytes, 1)
+		time.Sleep(time.Second + time.Millisecond)
+		transfers[1].Finish(true)
+		require.Greater(t, q.limitBytes, drainedShare*limitBytes+1)
+	})
+}
+
 func TestEveryTransferIsGrantedAndNothingLeaks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		q := NewQueue(200 * time.Nanosecond)
