@@ -6,6 +6,7 @@
   nodes, most of all in the burst after a change of k. A publish commits only when the last node has granted its shard.
 - **Fix:** a request for a grant also carries the client's clock. Each node derives the offset from the stream's fastest message, and leaves the transit delay out.
   Requests of older clients, and older nodes, behave as before.
-- **Result:** see [the table](bug-weakened-store-tests.md).
+- **Result:** 11.0 to 12.75 MB/s in 60 runs, against 10.5 to 12.5 in 15 before. The limit is 10.625. A node that grants one such copy at a time idles for
+  each round trip, which explains about 11.3 MB/s.
 - **Cost:** 4 to 7 bytes in each request for a grant.
 - **Tests:** `TestDueTimeLeavesOutTheTransitDelay`, and `TestLargeSegmentsOnSlowLinksCauseNoExclusionAndNoElection`.

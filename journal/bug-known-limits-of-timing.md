@@ -11,6 +11,7 @@ A row with "simulated" has a new run. All others rest on the linked records, or 
 | A silent gateway, or one that is off for 2 s | Fixed for [nginx, the player, `load`](bug-silent-gateway-misses-deadline.md) and the [Go client](bug-go-client-stays-on-failed-gateway.md). Open after a hold of 4 s. The two seeds with 3.44 s were not repeated |
 | Repair and growth delay must segments | [Did not recur](bug-repair-and-growth-delay-segments.md) with spare cores |
 | An admitted viewer becomes costlier | [Fixed](bug-raised-rate-stalls-everybody.md) for a higher rate or rendition |
+| A store node at 55 to 80% of the others' speed sets the pace | [Fixed](bug-moderately-slow-store-node.md) up to 65%. Above that it costs at most an eighth of the capacity |
 | `BANDWIDTH` is exceeded | [Fixed](bug-replacement-exceeds-bandwidth.md) |
 | `busy` for 5 s after a restore has undone a probe | [A new probe ends it](bug-restore-makes-health-failing.md) |
 
@@ -24,6 +25,7 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Late segments at 89%: on 800 workers, around restarts of three roles, or with 10% of the workers paused at 80% | **`TestNoSegmentIsLateJustBelowCapacity`**. Simulated on 100 workers, three seeds have 8, 1 and 1 without a fault, and 1, 0 and 0 with the pause. With `--hardware fake` they have 1, 0 and 3 with the restarts, and none without. [Attempts](taking-over-parts.md) |
 | Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
 | Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
+| A store leader that cannot receive | [`TestLeaderThatCannotReceiveCausesNoLatePublish`](bug-leader-cannot-receive.md) |
 | Long GOPs | `TestNoSegmentOfALongGOPIsLateBelowCapacity` |
 | Four of nine store nodes die under full load | `four_dead_store_nodes` |
 | A saturated gateway slows playing viewers | [Partly fixed](bug-saturated-gateway-rebuffers.md): `TestASurgeSuspendsNoStartedSession` |
@@ -64,5 +66,4 @@ None of these was run again.
 | 31 misses of P6 during a growth after a restart of both schedulers | The series from seed 2011110. The two seeds were not recorded |
 | `busy` must windows in `destroy-minority` 4028891 | A reproduction: the seed [passed twice](promise-checks.md) after a fix that fits it |
 | A source comparison delays its own title's next segment | A large warm title. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
-| A store node at 55 to 80% of the others' speed sets the pace, and a leader that cannot receive stops commits for 1.56 s | A run that shows whether a wait becomes late. The README lists the related misses on saturated links |
 | Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | A reproduction |

@@ -103,7 +103,9 @@ func TestReadsAndRepairsCauseNoLatePublish(t *testing.T) {
 
 func (f *fleet) checkReplacementDuringReads(bytesPerSecond float64) {
 	const phaseDuration = 2 * time.Second
-	checkPhase := func(name string) { assert.Less(f.t, f.measurePhase(name, phaseDuration).getLatency(100), maxTimelyLatency) }
+	checkPhase := func(name string) {
+		assert.Less(f.t, f.measurePhase(name, phaseDuration).getLatency(100), maxTimelyLatency)
+	}
 	f.startWorkers()
 	f.offerLoad(bytesPerSecond)
 	_, readBytes := f.startGateways(8, 0, 3*phaseDuration)
