@@ -91,7 +91,8 @@ func (l *logReader) skipInfo(line string) bool {
 	prefix := infoPrefix.FindString(line)
 	l.isInInfo = prefix != "" || l.isInInfo && (l.isLineOpen || strings.HasPrefix(line, " "))
 	l.isLineOpen = !strings.HasSuffix(line, "\n")
-	if strings.HasPrefix(prefix, "[Parsed_showinfo") && l.visitLine != nil {
+	isConcealment := strings.HasPrefix(prefix, "[h264 @") && strings.HasPrefix(line[len(prefix):], "concealing ")
+	if (isConcealment || strings.HasPrefix(prefix, "[Parsed_showinfo")) && l.visitLine != nil {
 		l.visitLine(strings.TrimSpace(line[len(prefix):]))
 	} else if strings.HasPrefix(prefix, "["+TaggedShowinfo) && l.visitLine != nil {
 		l.visitLine(TaggedShowinfo + " " + strings.TrimSpace(line[len(prefix):]))

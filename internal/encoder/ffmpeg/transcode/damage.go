@@ -28,6 +28,9 @@ var ErrDamagedFrame = problem.Errorf(problem.SourceDamaged, "a video frame that 
 var damageMessage = regexp.MustCompile("^(" + resident.CorruptFrameMessage + "|" + resident.DecodingErrorMessage +
 	"|Decoding error|Error submitting packet to decoder)")
 
+// concealmentMessage matches what the H.264 decoder logs for a frame whose error flag its threads can lose.
+var concealmentMessage = regexp.MustCompile(`concealing \d+ DC, \d+ AC, \d+ MV errors in (.) frame$`)
+
 // resynchronizationMessage matches what the demuxers of FLV, Ogg and ASF log when they skip damaged bytes.
 var resynchronizationMessage = regexp.MustCompile(`^(Packet mismatch|CRC mismatch|ff asf bad header)`)
 
@@ -50,6 +53,7 @@ type damageMonitor struct {
 	mutex          sync.Mutex
 	hasStarted     bool
 	lacksReference bool
+	hasConcealed   bool
 	errorCount     int
 	lastMessage    string
 }
@@ -67,11 +71,15 @@ func (m *damageMonitor) visitLine(line string) {
 		(strings.HasPrefix(line, "n:") || strings.HasPrefix(line, "color_range:") || strings.HasPrefix(line, process.TaggedShowinfo)) {
 		line = line[position:]
 	}
-	switch {
+	switch concealment := concealmentMessage.FindStringSubmatch(line); {
+	case concealment != nil:
+		// Before the start, a B-frame can lack a reference, and the analysis of a source decodes other frames.
+		m.hasConcealed = m.hasConcealed || m.hasStarted || m.in.Command.Feed != nil && concealment[1] != "B"
+		m.lastMessage = concealment[0]
 	case line == acceptedMessage:
 		m.hasStarted = true
 	case line == rejectedMessage:
-		m.errorCount = 0
+		m.errorCount, m.hasConcealed = 0, false
 	case m.in.OmitsHEVCPictures && strings.HasPrefix(line, "Could not find ref"):
 		m.lacksReference = true
 	// The message about a concealed frame directly precedes that frame.
@@ -91,7 +99,7 @@ func (m *damageMonitor) checkSegment(index uint32) error {
 	}
 	// An index delivers only complete packets.
 	mayBeTruncated := m.in.Command.Feed == nil && index >= m.lastIndex && m.errorCount <= maxTruncationErrorCount
-	if m.errorCount > 0 && !m.in.MayLosePackets && !mayBeTruncated {
+	if (m.errorCount > 0 || m.hasConcealed && m.hasStarted) && !m.in.MayLosePackets && !mayBeTruncated {
 		return fmt.Errorf("%w: %.200s", ErrDamagedFrame, m.lastMessage)
 	}
 	return nil
