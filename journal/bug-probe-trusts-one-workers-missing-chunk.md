@@ -17,4 +17,7 @@ If a probe is hedged before it reaches the damage, the retry also waits for the 
 After 2 s without a result or a slot on another worker, the first one can take the retry. While it could not, a tester (a model) measured a start of 44 s for a damaged title
 beside a worker with hung reads. That now takes 2.2 to 4.2 s, against 2.3 to 3.0 s while a hedge counted as the retry.
 
+**Open.** A hedge can publish after 3.5 s instead of 1.5 s, so with the read of 6 s, 1 of 16 titles still got 410. None did without the timeout, but the scheduler cannot tell a slow worker from a hung one.
+`TestAnIncompleteHedgeDoesNotOvertakeASlowProbe` is expected to fail.
+
 **Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestAHungProbeDoesNotBlockAnIncompleteHedge`, `TestProbeWithoutAClaimStopsAtAMissingChunk`.

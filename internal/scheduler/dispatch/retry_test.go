@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -136,6 +138,19 @@ func TestAnIncompleteHedgeOfAProbeNeedsASecondWorker(t *testing.T) {
 }
 
 func TestAHungProbeDoesNotBlockAnIncompleteHedge(t *testing.T) {
+	require.False(t, repeatIncompleteHedge(t).NeedsCompleteProbe)
+}
+
+func TestAnIncompleteHedgeDoesNotOvertakeASlowProbe(t *testing.T) {
+	var symptom error
+	if !repeatIncompleteHedge(t).NeedsCompleteProbe {
+		symptom = errors.New("the only worker that has found a missing chunk may publish its probe")
+	}
+	knownbug.Expect(t, symptom)
+}
+
+// repeatIncompleteHedge returns the claim that follows an incomplete hedge while the first claim of a probe runs.
+func repeatIncompleteHedge(t *testing.T) claim.Claim {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, claim.IdleSlack)
 	h.reportSlots(2, -time.Minute)
@@ -148,5 +163,5 @@ func TestAHungProbeDoesNotBlockAnIncompleteHedge(t *testing.T) {
 	h.sendReport(h.holders[hedge.ID], claim.Report{Outcomes: []claim.Outcome{{
 		ID: hedge.ID, Key: getFirstKey(hedge), Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
 	}}})
-	require.False(t, h.advanceTime(3*time.Second, reportSlots)[0].NeedsCompleteProbe)
+	return h.advanceTime(3*time.Second, reportSlots)[0]
 }
