@@ -158,22 +158,26 @@ func TestPurgeStopsWaitingForARemovedNode(t *testing.T) {
 	require.True(t, c.client.GetRemovedNodes().Contains(4))
 }
 
+// Each fault has its own cluster, because the repair that one fault starts can move the shard to another file.
 func TestShardsBehindAnIOErrorOrAnUnmountAreNotDestroyed(t *testing.T) {
-	c := startCluster(t, 1)
-	entries := c.publishTitle("a", 1)
-	requireUnchecked := func() {
-		destroyed, unread, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
-		require.NoError(t, err)
-		require.Empty(t, destroyed)
-		require.Len(t, unread, 1)
+	for name, isUnmount := range map[string]bool{"unmount": true, "read error": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			entries := c.publishTitle("a", 1)
+			path, awayPath := c.nodes[0].listShardFiles()[0], filepath.Join(c.nodes[0].config.DataDirectory, "away")
+			if isUnmount {
+				path = filepath.Dir(path)
+			}
+			require.NoError(t, os.Rename(path, awayPath))
+			if !isUnmount {
+				require.NoError(t, os.Mkdir(path, 0o700)) // A directory opens like a file, and each read of it fails.
+			}
+			destroyed, unread, err := c.client.ListDestroyedTitles(c.ctx, &storepb.TitleSelector{})
+			require.NoError(t, err)
+			require.Empty(t, destroyed)
+			require.Len(t, unread, 1)
+			require.NoError(t, errors.Join(os.RemoveAll(path), os.Rename(awayPath, path)))
+			c.requireReadable(entries)
+		})
 	}
-	path, awayPath := c.nodes[0].listShardFiles()[0], filepath.Join(c.nodes[0].config.DataDirectory, "away")
-	require.NoError(t, os.Rename(filepath.Dir(path), awayPath))
-	requireUnchecked()
-	require.NoError(t, os.Rename(awayPath, filepath.Dir(path)))
-	// A directory opens like a file, and each read of it fails.
-	require.NoError(t, errors.Join(os.Rename(path, awayPath), os.Mkdir(path, 0o700)))
-	requireUnchecked()
-	require.NoError(t, errors.Join(os.Remove(path), os.Rename(awayPath, path)))
-	c.requireReadable(entries)
 }
