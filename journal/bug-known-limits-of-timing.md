@@ -26,6 +26,7 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
 | Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
 | A store leader that cannot receive | [`TestLeaderThatCannotReceiveCausesNoLatePublish`](bug-leader-cannot-receive.md) |
+| One worker with 30 new titles in 64 MiB chunks within 10 s | [Now worse](bug-saturated-source-collapses.md) |
 | Long GOPs | `TestNoSegmentOfALongGOPIsLateBelowCapacity` |
 | Four of nine store nodes die under full load | `four_dead_store_nodes` |
 | A saturated gateway slows playing viewers | [Partly fixed](bug-saturated-gateway-rebuffers.md): `TestASurgeSuspendsNoStartedSession` |
@@ -53,17 +54,16 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 
 ## Unresolved, and without a test
 
-None of these was run again.
+Only the rows with a figure on the right were run again, once, on three cores.
 
 | Miss | What it needs |
 |---|---|
-| Five late waits with 64 MiB chunks at 70%, and five with 1% of S3 requests faulty | 100 machines with real video. The simulator has no faults of S3 |
-| One worker with 30 new titles in 64 MiB chunks within 10 s: 86 late | One machine with idle cores |
+| Five late waits with 64 MiB chunks at 70%, and five with 1% of S3 requests faulty | 100 machines with real video. On one worker, none of 40 new titles was late with 1% of faults: the longest wait was 2.7 s, against 1.1 s without |
 | 5,000 viewers of originals on 80 workers: 344 late | Many machines |
 | Stored originals saturate the store | Many machines. [The fix for encodes](bug-store-overload-stops-all-claims.md) was not measured with originals |
 | P4 and P6 for 50,000 viewers | Many machines |
 | Late waits in chaos runs that were attributed to a lack of CPU; requests without a session that waited 40 s in them | Those seeds on idle cores. [CI now judges two other runs](bug-checker-passes-unchecked-histories.md) |
 | 31 misses of P6 during a growth after a restart of both schedulers | The series from seed 2011110. The two seeds were not recorded |
 | `busy` must windows in `destroy-minority` 4028891 | A reproduction: the seed [passed twice](promise-checks.md) after a fix that fits it |
-| A source comparison delays its own title's next segment | A large warm title. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
+| A source comparison delays its own title's next segment | A larger title, or a slow disk. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
 | Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | A reproduction |
