@@ -192,6 +192,8 @@ func TestNginxSendsTheCurrentCORSHeadersWithCachedSegments(t *testing.T) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		maps.Copy(writer.Header(), current.Load().(http.Header))
 		writer.Header().Set("Playhead-Storage", "disk")
+		writer.Header().Set("Accept-Ranges", "bytes")
+		fmt.Fprint(writer, "segment")
 	}))
 	defer gateway.Close()
 	proxy := startNginx(t, []string{gateway.URL, gateway.URL})
@@ -204,6 +206,11 @@ func TestNginxSendsTheCurrentCORSHeadersWithCachedSegments(t *testing.T) {
 			for name := range corsHeaders {
 				require.Equal(t, steps[step][name], header[name], "%s of segment %d on a %s", name, index, cacheStatus)
 			}
+		}
+		refused := sendRequest(t, http.MethodGet, url, nil, "Origin", origin, "Range", "bytes=100-")
+		require.Equal(t, http.StatusRequestedRangeNotSatisfiable, refused.Status)
+		for name := range corsHeaders {
+			require.Equal(t, steps[1][name], refused.Header[name], "%s of segment %d with status 416", name, index)
 		}
 	}
 }
