@@ -9,25 +9,25 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	// maxLookupWait is the age of an unfinished lookup from which dials use the result of the previous one.
 	maxLookupWait = 50 * time.Millisecond
-	// fallbackTimeout bounds the first attempt at each of several addresses. It equals the fallback delay of net.Dialer.
-	fallbackTimeout = 300 * time.Millisecond
+	// dialInterval separates the dials of a host's addresses, so that the resolver's first one wins if it is prompt.
+	dialInterval = 20 * time.Millisecond
 )
 
-var (
-	// tcpDialer keeps the keepalive parameters of the operating system, as the default dialer of gRPC does.
-	tcpDialer     = &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: -1, Interval: -1, Count: -1}}
-	processDialer = newHostDialer(net.LookupHost)
-)
+var processDialer = newHostDialer(net.LookupHost)
 
 // hostDialer keeps a slow or failed DNS server out of the timeouts of its callers, which are shorter than those of
 // the resolver. Each dial starts or joins a lookup, and that lookup outlasts the dial.
 type hostDialer struct {
 	lookupHost func(host string) ([]string, error)
+	// tcpDialer keeps the keepalive parameters of the operating system, as the default dialer of gRPC does.
+	tcpDialer net.Dialer
 
 	mutex sync.Mutex
 	// lookups holds the latest lookup of each host name.
@@ -44,7 +44,10 @@ type hostLookup struct {
 }
 
 func newHostDialer(lookupHost func(host string) ([]string, error)) *hostDialer {
-	return &hostDialer{lookupHost: lookupHost, lookups: map[string]*hostLookup{}}
+	return &hostDialer{
+		lookupHost: lookupHost, lookups: map[string]*hostLookup{},
+		tcpDialer: net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: -1, Interval: -1, Count: -1}},
+	}
 }
 
 // startLookup returns the unfinished lookup of host, or else a new one.
@@ -73,33 +76,46 @@ func (d *hostDialer) startLookup(host string) *hostLookup {
 func (d *hostDialer) dialAddress(ctx context.Context, address string) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // tcpDialer reports a malformed address.
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
-		return tcpDialer.DialContext(ctx, "tcp", address)
+		return d.tcpDialer.DialContext(ctx, "tcp", address)
 	}
 	lookup := d.startLookup(host)
 	ips, err := lookup.waitForIPs(ctx)
 	if len(ips) == 0 {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
-	if len(ips) == 1 {
-		return lookup.dialIP(ctx, ips[0], port)
+	return d.dialConcurrently(ctx, lookup, ips, port)
+}
+
+// dialConcurrently returns the first connection to any of ips, or the first error once all dials have failed.
+func (d *hostDialer) dialConcurrently(ctx context.Context, lookup *hostLookup, ips []string, port string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections, failures := make(chan net.Conn), make(chan error, len(ips))
+	for index, ip := range ips {
+		go func() {
+			_ = wait.Sleep(ctx, time.Duration(index)*dialInterval) // dialIP reports the end of ctx.
+			connection, err := d.dialIP(ctx, lookup, ip, port)
+			if err != nil {
+				failures <- err
+				return
+			}
+			select {
+			case connections <- connection:
+			case <-ctx.Done():
+				failures <- errors.Join(ctx.Err(), connection.Close())
+			}
+		}()
 	}
 	var firstError error
-	var slowIP string
-	for _, ip := range ips {
-		attemptContext, cancel := context.WithTimeout(ctx, fallbackTimeout)
-		connection, err := lookup.dialIP(attemptContext, ip, port)
-		if cancel(); err == nil {
+	for range ips {
+		select {
+		case connection := <-connections:
 			return connection, nil
+		case err := <-failures:
+			firstError = cmp.Or(firstError, err)
 		}
-		if netError, ok := errors.AsType[net.Error](err); ok && netError.Timeout() {
-			slowIP = cmp.Or(slowIP, ip)
-		}
-		firstError = cmp.Or(firstError, err)
 	}
-	if slowIP == "" {
-		return nil, firstError
-	}
-	return lookup.dialIP(ctx, slowIP, port)
+	return nil, firstError
 }
 
 // waitForIPs returns the addresses to dial. The error applies only if there are none.
@@ -119,7 +135,7 @@ func (l *hostLookup) waitForIPs(ctx context.Context) ([]string, error) {
 }
 
 // dialIP ends the dial or closes its connection if the lookup finishes without ip, which may now be another node's.
-func (l *hostLookup) dialIP(ctx context.Context, ip, port string) (net.Conn, error) {
+func (d *hostDialer) dialIP(ctx context.Context, l *hostLookup, ip, port string) (net.Conn, error) {
 	callIfOutdated := func(abort func()) {
 		context.AfterFunc(l.finished, func() {
 			if !slices.Contains(l.ips, ip) {
@@ -130,7 +146,7 @@ func (l *hostLookup) dialIP(ctx context.Context, ip, port string) (net.Conn, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	callIfOutdated(cancel)
-	connection, err := tcpDialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
+	connection, err := d.tcpDialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
 	if err == nil {
 		callIfOutdated(func() { _ = connection.Close() })
 	}

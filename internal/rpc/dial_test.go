@@ -3,9 +3,13 @@ package rpc
 import (
 	"context"
 	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -93,5 +97,21 @@ func TestConnectionToAnOutdatedAddressIsClosed(t *testing.T) {
 func TestDialTriesEachAddressOfAHost(t *testing.T) {
 	dialer, results, _, address := newBlockingDialer(t)
 	results <- lookupResult{ips: []string{"invalid..address", "127.0.0.1"}}
+	dialAndClose(t, dialer, address)
+}
+
+func TestSilentAddressesDoNotDelayTheNext(t *testing.T) {
+	dialer, results, _, address := newBlockingDialer(t)
+	var endedCount atomic.Int32
+	dialer.tcpDialer.ControlContext = func(ctx context.Context, _, dialed string, _ syscall.RawConn) error {
+		if strings.HasPrefix(dialed, "127.0.0.1:") {
+			assert.Zero(t, endedCount.Load(), "the dial must not wait for the end of an earlier one")
+			return nil
+		}
+		<-ctx.Done()
+		endedCount.Add(1)
+		return ctx.Err()
+	}
+	results <- lookupResult{ips: []string{"127.0.0.2", "127.0.0.3", "127.0.0.1"}}
 	dialAndClose(t, dialer, address)
 }
