@@ -186,7 +186,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
-	t.endStall(held)
+	held.holder.hasOverdueEncode = false
 	if held.partOffset == 0 && t.selectCostSample(held, outcome) {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)
@@ -229,9 +229,6 @@ func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 	entersAt := urgent.computeEntry(index)
 	if index < held.nextIndex {
 		held.hasUrgentPublish = held.hasUrgentPublish || entersAt-held.Cost-t.now < urgentSlack
-		return
-	}
-	if urgent.findStall(index) != nil {
 		return
 	}
 	dueAt := entersAt

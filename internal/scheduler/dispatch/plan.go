@@ -5,7 +5,6 @@ import (
 
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -25,9 +24,6 @@ type claimPlanner struct {
 
 // planClaim returns the claim that holder would get at the segment of first: a part or a run.
 func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Duration) claim.Claim {
-	if holder.mayLackSource() && first.findStall(first.index) != nil {
-		slack = max(slack, demand.MustHorizon) // The claim will probably stall too, so must work can preempt it.
-	}
 	planned := claim.Claim{
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
 		Slack: slack, Age: p.now - first.entersAt, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),

@@ -84,9 +84,7 @@ func (q *workQueue) updateCursor(current *cursor) {
 		key += q.planner.computeBurstDelay(current, current.entersAt-key)
 		key -= time.Duration(costMargin * float64(current.entersAt-key))
 	}
-	switch stalled := current.findStall(current.index); {
-	case stalled != nil && class != classBulk:
-		class, key = classLookAhead, max(key, stalled.computeRetryTime())
+	switch {
 	case class == classBulk && !current.viewer.session.isProbe:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)

@@ -73,8 +73,6 @@ type track struct {
 	publishedCount int
 	// pending holds the missing segments that are in a must window, claimed or failed.
 	pending map[uint32]*pendingSegment
-	// hasStalled means that a segment has had a stall.
-	hasStalled bool
 	// failureCount counts consecutive failures, which suspend work outside must windows until resumesAt.
 	failureCount int
 	resumesAt    [demand.TierCount]time.Duration
@@ -91,8 +89,6 @@ type pendingSegment struct {
 	hasSplitFailed bool
 	// isInterrupted means that a worker was lost while it encoded or published the segment.
 	isInterrupted bool
-	// stall is nil unless a claim has stalled since the last one made progress.
-	stall *stall
 }
 
 func (t *title) isSchedulable() bool { return t.hasSnapshot && !t.isRetired }

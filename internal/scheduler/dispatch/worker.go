@@ -92,7 +92,9 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)
 	}
-	d.leases.recordStalls(sender, report.StalledClaims)
+	for _, held := range sender.leases {
+		held.isStalled = slices.Contains(report.StalledClaims, held.ID)
+	}
 	if needsAnswer {
 		if len(sender.assignment.Claims) > 0 {
 			d.sendAssignment(sender)

@@ -28,8 +28,6 @@ const (
 	digestLifetime = 10 * time.Minute
 	// From maxSliceReadCount reads in progress, a worker is taken to be short of CPU time, and delegates those for remuxes.
 	maxSliceReadCount = 5
-	// After memoryTimeout, a slice is scanned instead of cached, because hung reads of other titles can hold all the memory.
-	memoryTimeout = 300 * time.Millisecond
 )
 
 // SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their digests.
@@ -162,9 +160,7 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	h.sliceReadCount.Add(1)
 	defer h.sliceReadCount.Add(-1)
 	var summary []byte
-	isKept := options.ShouldKeep && h.reserveMemory(ctx, slice)
-	if isKept {
-		defer h.loadingBytes.Release(path.Dir(slice.Chunk.Name), slice.Length())
+	if options.ShouldKeep {
 		summary, err = h.cacheSlice(ctx, id, slice, key)
 	} else {
 		summary, err = slice.scanRanges(ctx, h.store, key, options.PrefersFewRequests)
@@ -177,26 +173,22 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	tagOffset := len(summary) - tagLength
 	return sliceDigests{
 		StoredNonce: summary[:nonceLength], Digests: summary[nonceLength:tagOffset], StoredTag: summary[tagOffset:],
-		IsKept: isKept,
+		IsKept: options.ShouldKeep,
 	}, nil
-}
-
-// reserveMemory reports whether it has acquired the length of slice from h.loadingBytes within memoryTimeout.
-func (h *SliceHolder) reserveMemory(ctx context.Context, slice chunkSlice) bool {
-	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
-	defer cancel()
-	return h.loadingBytes.Acquire(ctx, path.Dir(slice.Chunk.Name), slice.Length()) == nil
 }
 
 // cacheSlice reads slice into the cache, and returns the same as chunkSlice.scanRanges.
 func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSlice, key gcmrange.Key) ([]byte, error) {
+	length, directory := slice.Length(), path.Dir(slice.Chunk.Name)
+	_ = h.loadingBytes.Acquire(ctx, directory, length) // ctx is never cancelled.
+	defer h.loadingBytes.Release(directory, length)
 	stored, nonceLength, tagLength := slice.locateStored()
 	cached := &cachedSlice{buffer: bufferpool.Get(int(stored.Length()))}
 	data := cached.buffer
 	if err := h.store.ReadRange(ctx, slice.Chunk.getObject(), data, stored.Start); err != nil {
 		return nil, err
 	}
-	cached.ciphertext = data[nonceLength:][:slice.Length()]
+	cached.ciphertext = data[nonceLength:][:length]
 	summary := slices.Concat(data[:nonceLength], key.ComputeDigests(cached.ciphertext), data[len(data)-tagLength:])
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

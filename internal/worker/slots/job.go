@@ -33,8 +33,6 @@ type job struct {
 	isSuspended bool
 	// isBlocked means that the job waits for input, which continues while it is suspended.
 	isBlocked bool
-	// exceedsStalledCapacity means that the job was stalled at the last tick, and kept its slot because Manager.stalled was full.
-	exceedsStalledCapacity bool
 }
 
 func (j *job) isStarted() bool { return j.threadCount > 0 }
@@ -82,10 +80,6 @@ func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {
 
 func compareSlack(left, right *job) int { return cmp.Compare(left.Slack, right.Slack) }
 
-func compareVictimSlack(left, right *job) int {
-	return cmp.Compare(left.getVictimSlack(), right.getVictimSlack())
-}
-
 func deleteJob(jobs []*job, deleted *job) []*job {
 	return slices.DeleteFunc(jobs, func(held *job) bool { return held == deleted })
 }
@@ -125,14 +119,11 @@ func (m *Manager) assignSlots() {
 			return
 		}
 		if len(m.running) == m.config.SlotCount {
-			victim := slices.MaxFunc(m.running, compareVictimSlack)
-			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.getVictimSlack()) {
+			victim := slices.MaxFunc(m.running, compareSlack)
+			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
 				return
 			}
 			m.running, m.waiting = deleteJob(m.running, victim), append(m.waiting, victim)
-			if victim.isEvictable() {
-				m.releaseJob(victim)
-			}
 		}
 		m.running, m.waiting = append(m.running, next), deleteJob(m.waiting, next)
 	}

@@ -156,7 +156,7 @@ func (m *Manager) computeSlots() claim.Slots {
 		freeSlack = claim.MaxForegroundSlack
 	}
 	for _, held := range m.running {
-		slots = append(slots, held.getVictimSlack())
+		slots = append(slots, held.Slack)
 	}
 	for _, schedulerLink := range m.links {
 		if !schedulerLink.isResponsive() {

@@ -33,19 +33,6 @@ func (j *job) mayReadWholeSource() bool {
 	return j.Track == segment.TrackManifest && (j.nextIndex > 0 || !j.Title.Generation.IsFirst())
 }
 
-// isEvictable reports whether must work takes the slot of the job, which is then released.
-func (j *job) isEvictable() bool {
-	return j.exceedsStalledCapacity && j.isBlocked && !j.mayReadWholeSource()
-}
-
-// getVictimSlack returns the slack by which the job keeps its slot.
-func (j *job) getVictimSlack() time.Duration {
-	if j.isEvictable() {
-		return claim.MaxForegroundSlack
-	}
-	return j.Slack
-}
-
 func (m *Manager) listStalledClaims(owner *link) (ids []claim.ID) {
 	for _, jobs := range [...][]*job{m.running, m.stalled} {
 		for _, held := range jobs {
@@ -72,8 +59,7 @@ func (m *Manager) updateStalledJobs() {
 		}
 	}
 	for _, held := range slices.Clone(m.running) {
-		held.exceedsStalledCapacity = held.isStalled() && !m.ensureStalledCapacity()
-		if held.isStalled() && !held.exceedsStalledCapacity {
+		if held.isStalled() && m.ensureStalledCapacity() {
 			m.running, m.stalled = deleteJob(m.running, held), append(m.stalled, held)
 			m.setSuspended(held, false)
 			m.pollSchedulers()

@@ -123,14 +123,11 @@ func TestAJoinCountsAsAPublishOnlyOnceItsSegmentIsComplete(t *testing.T) {
 	require.True(t, h.IsIdle())
 }
 
-func TestMustWorkEvictsAStalledJobThatStillHoldsItsSlot(t *testing.T) {
+func TestStalledClaimsAreReportedToTheirScheduler(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.stallClaims("first", 1)
 	h.stallClaims("second", 2)
 	h.stallClaims("third", 3)
 	require.ElementsMatch(t, []claim.ID{1, 2, 3}, h.lastReports[0].StalledClaims)
 	require.Empty(t, h.lastReports[1].StalledClaims)
-	require.Equal(t, claim.Slots{claim.MaxForegroundSlack}, h.lastReports[0].Slots)
-	h.pushClaims(0, newMustClaim(4, "healthy"))
-	h.requireLog("start 1 x1, start 2 x1, start 3 x1, cancel 3, start 4 x1, release 3")
 }
