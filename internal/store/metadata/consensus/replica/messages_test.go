@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -20,7 +22,7 @@ func TestDuplicateOfAnEarlierReleaseGetsNoRefusal(t *testing.T) {
 	for acceptsRefusal, expectedCount := range map[bool]int{false: 0, true: 1} {
 		counter := &messageCounter{}
 		state := &model.State{Members: []model.Member{{ID: 2, Address: "old:1"}}}
-		r := &Replica{Config: Config{ID: 1, Environment: counter}, state: state}
+		r := &Replica{Config: Config{ID: 1, Environment: counter, Storage: &storage.Storage{Log: &raftlog.Log{}}}, state: state}
 		r.peers[2].recordedAddress = "old:1"
 		poll := &consensuspb.Message_Poll{Poll: &consensuspb.Poll{AcceptsDuplicateRefusal: acceptsRefusal}}
 		require.False(t, r.acceptMessage(&consensuspb.Message{From: 2, To: 1, Address: "new:1", Body: poll}))
