@@ -131,6 +131,8 @@ func TestAcceptedLossEndsTheSeries(t *testing.T) {
 	stopNodes(c.nodes...)
 	startNodes(c.nodes...)
 	require.Equal(t, newSeries, c.readSeries())
+	_, events := c.startWatcher()
+	require.Contains(t, c.receiveEvent(events, model.EventSeries).EndedSeries, oldSeries)
 	for _, size := range sizes {
 		require.ErrorIs(t, publishInSeries(oldSeries, size), model.ErrSeriesEnded)
 		require.NoError(t, publishInSeries(newSeries, size))

@@ -32,8 +32,9 @@ type Event struct {
 	Ready map[segment.Track]segment.IndexSet
 	// Entry is set for EventReady.
 	Entry Entry
-	// Series is set for EventSeries.
-	Series segment.Series
+	// Series and EndedSeries are set for EventSeries.
+	Series      segment.Series
+	EndedSeries []segment.Series
 }
 
 // MaxWatchTimeLag bounds how far a title's committed watch time is behind the time that a store node holds in memory.

@@ -157,7 +157,11 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 	isBehind := response.Position.GetAppliedIndex() < w.position.AppliedIndex
 	if series := segment.Series(response.Series); series != w.series && !isBehind {
 		w.series = series
-		w.onEvent(model.Event{Kind: model.EventSeries, Series: series})
+		event := model.Event{Kind: model.EventSeries, Series: series}
+		for _, ended := range response.EndedSeries {
+			event.EndedSeries = append(event.EndedSeries, segment.Series(ended))
+		}
+		w.onEvent(event)
 	}
 	if response.Position.GetAppliedIndex() > w.position.AppliedIndex {
 		w.position = response.Position

@@ -213,6 +213,9 @@ func (s *stream) sendResponse(response *storepb.WatchResponse) error {
 	s.hub.mutex.Unlock()
 	isContinuous, state := s.isContinuous.Load(), s.hub.config.Index.GetState()
 	response.IsRolledBack, response.Series = s.isRolledBack.Load(), uint32(state.Series.Latest)
+	for _, series := range state.Series.Ended {
+		response.EndedSeries = append(response.EndedSeries, uint32(series))
+	}
 	if isContinuous {
 		position := state.GetPosition()
 		response.Position = &storepb.Position{AppliedIndex: position.AppliedIndex, EpochId: position.EpochID}
