@@ -212,6 +212,10 @@ func TestLossOfMostDisksEndsVersionsAndExcusesNoSecondOne(t *testing.T) {
 		requireVerdict(t, "P5", loss, newFetch(9, 9, 9, gone))
 		requireVerdict(t, "P4", loss, newWait(20, 25))
 	}
+	loss.Restore.ConcurrentVersions = []string{stream.Version}
+	requireVerdict(t, "", loss, newFetch(9, 9, 9, gone))
+	requireVerdict(t, "P1", loss, newFetch(9, 9, 2, gone))
+	requireVerdict(t, "P3", loss, first, newFetch(9, 9, 9, history.Fetch{Digest: "b"}))
 }
 
 func TestDeadline(t *testing.T) {

@@ -25,10 +25,12 @@ type Restore struct {
 	BackupTime float64 `json:"backup_s"`
 	// IsLoss means that most disks were lost. That ends all earlier versions, so it excuses no second version of a segment.
 	IsLoss bool `json:"loss,omitempty"`
-	// AcceptanceTime is the start of the command that accepts the loss. Only versions that were issued before it have ended.
+	// AcceptanceTime is the start of the command that accepts the loss. Versions that were issued before it have ended.
 	AcceptanceTime float64 `json:"acceptance_s,omitempty"`
 	// IssueTimeByVersion holds the time at which a client first received each version.
 	IssueTimeByVersion map[string]float64 `json:"issue_s_by_version,omitempty"`
+	// ConcurrentVersions have ended too: they were issued after AcceptanceTime, but before that command took effect.
+	ConcurrentVersions []string `json:"concurrent_versions,omitempty"`
 }
 
 // Withdrawals holds the purges and restores of a history, which are the only events that excuse a missing segment.
@@ -51,7 +53,8 @@ func (w *Withdrawals) AddEvent(event *Event) {
 func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
 		issueTime, wasIssued := event.Restore.IssueTimeByVersion[stream.Version]
-		return event.Start <= at && wasIssued && issueTime < event.Restore.AcceptanceTime
+		return event.Start <= at && wasIssued &&
+			(issueTime < event.Restore.AcceptanceTime || slices.Contains(event.Restore.ConcurrentVersions, stream.Version))
 	})
 }
 
