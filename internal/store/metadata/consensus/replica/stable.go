@@ -10,6 +10,9 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
+// unreportedCommit is the synced commit index of a node of an earlier release, which reports none and must not stop commits.
+const unreportedCommit = math.MaxUint64
+
 // stability tracks the stable index: the highest commit index that a majority has synced. A voter
 // applies only stable commands, so any majority that restarts knows every applied entry as committed.
 type stability struct {
@@ -21,7 +24,7 @@ type stability struct {
 func (s *stability) observeMessage(message *consensuspb.Message) {
 	s.index, s.syncedCommits[getSender(message)] = max(s.index, message.GetStableIndex()), message.GetSyncedCommit()
 	if message.SyncedCommit == nil {
-		s.syncedCommits[getSender(message)] = math.MaxUint64 // Earlier releases report none, and must not stop commits.
+		s.syncedCommits[getSender(message)] = unreportedCommit
 	}
 }
 
@@ -48,8 +51,12 @@ func (v *voter) advanceStableIndex() {
 
 // countApplicableEntries returns the length of the prefix of the committed entries that may be applied.
 // Without a leader that is all, because Raft starts no election before it has applied a change of the members.
+// It is also all under a leader of an earlier release, which announces no stable index.
 func (r *Replica) countApplicableEntries(entries []*raftpb.Entry) int {
-	if r.voter == nil || r.state.GetFaultTolerance() == 0 || r.voter.getLeader() == 0 {
+	if r.voter == nil || r.state.GetFaultTolerance() == 0 {
+		return len(entries)
+	}
+	if leader := r.voter.getLeader(); leader == 0 || r.stability.syncedCommits[leader] == unreportedCommit {
 		return len(entries)
 	}
 	for count, entry := range entries {

@@ -135,3 +135,23 @@ func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testin
 		require.NoError(t, violation)
 	}
 }
+
+func TestCommandsApplyWithAnyNumberOfNodesOfAnEarlierRelease(t *testing.T) {
+	for _, nodeCount := range []int{3, 4, 5, 9} {
+		_, violation := simulate(1, nodeCount, discardLogger, func(sim *cluster) {
+			nodes := sim.listNodesFromLeader()
+			// Bit i of earlierNodes selects nodes[i].
+			for _, earlierNodes := range []int{0b1, 0b11, 0b10, 0b110, -2, -1, 0} {
+				for offset, node := range nodes {
+					node.isEarlierRelease = earlierNodes>>offset&1 == 1
+				}
+				for _, node := range nodes {
+					isApplied := false
+					node.propose(func([]index.Result) { isApplied = true }, index.AbortUploads{})
+					sim.requireProgress("a commit", func() bool { return isApplied })
+				}
+			}
+		})
+		require.NoError(t, violation, "%d nodes", nodeCount)
+	}
+}
