@@ -42,7 +42,8 @@ func (t versionTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	if title := new(client.Title); json.Unmarshal(body, title) == nil {
-		t.versions.LoadOrStore(title.Version, issuedVersion{titleID: title.ID, version: title.Version, request: history.NewIntervalSince(start)})
+		issued := issuedVersion{titleID: title.ID, version: title.Version, request: history.NewIntervalSince(start)}
+		t.versions.LoadOrStore(title.Version, issued)
 	}
 	return response, nil
 }
