@@ -12,6 +12,7 @@ A row with "simulated" has a new run. All others rest on the linked records, or 
 | Repair and growth delay must segments | [Did not recur](bug-repair-and-growth-delay-segments.md) with spare cores |
 | An admitted viewer becomes costlier | [Fixed](bug-raised-rate-stalls-everybody.md) for a higher rate or rendition |
 | A store node at 55 to 80% of the others' speed sets the pace | [Fixed](bug-moderately-slow-store-node.md) up to 65%. Above that it costs at most an eighth of the capacity |
+| One worker with 30 new titles in 64 MiB chunks within 10 s | [Its reads no longer restart](bug-saturated-source-collapses.md). The titles are still late if they need more bytes than the source delivers |
 | `BANDWIDTH` is exceeded | [Fixed](bug-replacement-exceeds-bandwidth.md) |
 | `busy` for 5 s after a restore has undone a probe | [A new probe ends it](bug-restore-makes-health-failing.md) |
 
@@ -26,7 +27,6 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
 | Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
 | A store leader that cannot receive | [`TestLeaderThatCannotReceiveCausesNoLatePublish`](bug-leader-cannot-receive.md) |
-| One worker with 30 new titles in 64 MiB chunks within 10 s | [Now worse](bug-saturated-source-collapses.md) |
 | Long GOPs | `TestNoSegmentOfALongGOPIsLateBelowCapacity` |
 | Four of nine store nodes die under full load | `four_dead_store_nodes` |
 | A saturated gateway slows playing viewers | [Partly fixed](bug-saturated-gateway-rebuffers.md): `TestASurgeSuspendsNoStartedSession` |

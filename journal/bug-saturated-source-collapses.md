@@ -1,9 +1,22 @@
-# Open: probes collapse on a saturated S3 source
+# Probes collapsed on a saturated S3 source
 
-- **Found by** a developer (a model), in a repetition of a [known miss](bug-known-limits-of-timing.md). It is a regression since 97a6821.
+- **Found by** a developer (a model), in a repetition of a [known miss](bug-known-limits-of-timing.md).
 - **Symptom:** one worker with three slots got 30 new titles in AES-GCM chunks of 64 MiB within 10 s, from `serve-objects` at 300 MB/s. Clients repeated their requests.
-  28 titles still answered `busy` after 15 s, and in a longer run at least one after 60 s. 97a6821 served all within 9.4 s, 24 of them late. With one title every 1.3 s, none of 15 is late.
-- **Cause:** the worker reported stalled reads, which [free their slots](bug-stalled-source-holds-all-slots.md), and had 535 range requests in progress. By reading the code,
-  each then gets less than the 2 MB/s that its timeout assumes, and starts again.
-- **No fix was tried.** Candidates: extend the timeout while bytes arrive, or count no read as stalled while the source delivers bytes.
-- **Test:** `TestSlowResponseThatKeepsArrivingIsNotRestarted` is expected to fail. It covers only the timeout.
+  28 titles still answered `busy` after 15 s, and in a longer run at least one after 60 s. 97a6821 served all within 9.4 s, 24 of them late.
+- **Cause:** with hundreds of range requests in progress, each got less than the 2 MiB/s that its timeout assumes. It started again, and discarded its bytes.
+  97a6821 collapses too at a somewhat lower bandwidth. Since [stalled jobs free their slots](bug-stalled-source-holds-all-slots.md), more probes run at once.
+- **Fix:** `attemptTimer` extends a timeout in steps of 0.5 s while the store is saturated: it receives 2 MiB/s in total, but less for each open response.
+  It also extends it for a response that will be complete before a new attempt would time out. Any other stalled or trickling response restarts as before.
+- **Result:** single runs on four cores of a shared machine, with an MP4 title of seven chunks whose index is at its end. The cells hold the longest
+  wait for a title, that for its first segment, and the bytes sent. About 3.6 GB are needed. At 300 MB/s this title collapses neither of the earlier builds.
+
+  | Source | 97a6821 | Before | After |
+  |---|---|---|---|
+  | 220 MB/s | 22 s, 27 s, 5.6 GB | 28 s, 33 s, 5.6 GB | 12 s, 15 s, 3.7 GB |
+  | 180 MB/s | 36 s, 45 s, 6.2 GB | 37 s, 45 s, 6.3 GB | 15 s, 33 s, 3.7 GB |
+  | 90 MB/s | 3 of 30 titles served | 1 of 30 titles served | 38 s, 46 s, 3.8 GB |
+
+- **Cost:** while the store is saturated, a lost request is repeated after four timeouts instead of one, unless a hedge replaces it, and a read
+  can take up to twice as long to fail. Many responses that hang in their bodies, beside steady healthy reads, look like saturation too.
+- **Not built:** a bound on the requests in progress. It would serve the first titles sooner, but a throttled title would hold its permits, and a source with a high latency needs many.
+- **Tests:** `TestSaturatedStoreRestartsOnlyResponsesThatDoNotEnd`, `TestSlowResponseThatKeepsArrivingIsNotRestarted`, `TestTricklingOrStalledResponseIsRestartedAtItsTimeout`.

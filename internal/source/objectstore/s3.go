@@ -32,6 +32,7 @@ type s3Store struct {
 	transport   http.RoundTripper
 	clients     atomic.Pointer[s3Clients]
 	hedging     hedge.Policy
+	meter       transferMeter
 	bucket      string
 	// prefix is empty or ends with "/".
 	prefix string
@@ -135,7 +136,9 @@ func (s *s3Store) requestRange(
 			return nil, problem.Errorf(problem.SourceUnavailable,
 				"read %q: Content-Range is %.80q, expected bytes %s", object.Name, received, byteRange)
 		}
-		return readBody(body, client.isHedge)
+		s.meter.openBodyCount.Add(1)
+		defer s.meter.openBodyCount.Add(-1)
+		return readBody(meteredBody{body, client}, client.isHedge)
 	})
 }
 

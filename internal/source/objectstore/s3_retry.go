@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -19,7 +20,7 @@ const (
 	maxAttempts = 4
 	// firstAttemptTimeout lets a stalled request be repeated within the wait of a
 	// held viewer request. It doubles with each attempt, and grows with the
-	// response size at minBytesPerSecond.
+	// response size at minBytesPerSecond. attemptTimer can extend it.
 	firstAttemptTimeout = time.Second
 	minBytesPerSecond   = 2 << 20
 	firstRetryDelay     = 40 * time.Millisecond
@@ -33,6 +34,7 @@ type attemptClient struct {
 	minio.Core
 	// isHedge means that another attempt is in progress.
 	isHedge bool
+	timer   *attemptTimer
 }
 
 // retryRequest hedges request, and repeats it after timeouts, connection failures, throttling and
@@ -45,18 +47,23 @@ func retryRequest[Result any](
 	delays.InitialInterval, delays.Multiplier = firstRetryDelay, 3
 	timeout := firstAttemptTimeout + time.Duration(responseBytes)*time.Second/minBytesPerSecond
 	expected := expectedLatency + time.Duration(responseBytes)*time.Second/expectedBytesPerSecond
+	maxDeadline := time.Now().Add((1<<maxAttempts - 1) * timeout) // That is the sum of all timeouts.
 	return backoff.Retry(ctx, func() (Result, error) {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		timer := &attemptTimer{meter: &store.meter, timeout: timeout, maxDeadline: maxDeadline, responseBytes: int64(responseBytes)}
+		attemptContext, cancel := timer.startTimeout(ctx)
 		defer cancel()
 		timeout *= 2
 		result, err := hedge.Run(attemptContext, &store.hedging, expected, func(ctx context.Context, isHedge bool) (Result, error) {
 			clients := store.loadClients()
-			result, err := request(ctx, attemptClient{clients.reader, isHedge})
+			result, err := request(ctx, attemptClient{clients.reader, isHedge, timer})
 			if store.followRegion(ctx, clients, object, err) {
-				return request(ctx, attemptClient{store.loadClients().reader, isHedge})
+				return request(ctx, attemptClient{store.loadClients().reader, isHedge, timer})
 			}
 			return result, err
 		})
+		if errors.Is(err, context.Canceled) {
+			err = cmp.Or(context.Cause(attemptContext), err)
+		}
 		return result, store.convertError(object, err)
 	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
 }
