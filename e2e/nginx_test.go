@@ -189,11 +189,12 @@ func TestNginxSendsTheCurrentCORSHeadersWithCachedSegments(t *testing.T) {
 	}
 	var current atomic.Value
 	current.Store(http.Header{})
-	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		maps.Copy(writer.Header(), current.Load().(http.Header))
 		writer.Header().Set("Playhead-Storage", "disk")
-		writer.Header().Set("Accept-Ranges", "bytes")
-		fmt.Fprint(writer, "segment")
+		if request.Method == http.MethodGet { // The authorization is a HEAD request, and ignores Range.
+			http.ServeContent(writer, request, "", time.Time{}, strings.NewReader("segment"))
+		}
 	}))
 	defer gateway.Close()
 	proxy := startNginx(t, []string{gateway.URL, gateway.URL})
