@@ -5,4 +5,4 @@
 - **Cause:** the first attempt found no further worker, because its hedge had taken the last. Its failure ended `hedge.Run`.
 - **Fix:** it waits for its hedges, unless three workers have failed. One rerun had no error.
 - **Cost:** if that hedge hangs, the viewer gets `busy` at the request's timeout instead of the first worker's error.
-- **Test:** `TestFailureOfTheFirstWorkerCancelsNoHedge`.
+- **Test:** `TestFailureOfTheFirstWorkerCancelsNoHedge`. Without the wait it failed in 10 of 10 runs.

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -83,21 +85,41 @@ func TestAHedgeAvoidsAWorkerWhoseOwnEncodeIsOverdue(t *testing.T) {
 }
 
 func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
+	require.LessOrEqual(t, measureWaitForThirdWorker(t, 200*time.Millisecond), demand.MustDeadline)
+}
+
+func TestAThirdWorkerFinishesALongEncodeInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
+	var symptom error
+	if wait := measureWaitForThirdWorker(t, time.Second); wait > demand.MustDeadline {
+		symptom = fmt.Errorf("the segment is ready after %v, expected at most %v", wait, demand.MustDeadline)
+	}
+	knownbug.Expect(t, symptom)
+}
+
+// measureWaitForThirdWorker returns the time until a segment is ready whose claim and hedge stall on workers 1 and 2.
+// Worker 3 needs encodeTime for it, and 100 ms for the publish.
+func measureWaitForThirdWorker(t *testing.T, encodeTime time.Duration) time.Duration {
 	h, first := claimLastSegment(t)
 	h.completeClaim(first, 200*time.Millisecond)
 	h.reportSlots(1, claim.IdleSlack)
+	startedAt := h.now
 	claims := requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
+	reportSlots := func() []claim.Claim {
+		return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
+	}
 	// A worker lists a claim in its first heartbeat after 1 s without input.
 	const reportDelay = 1200 * time.Millisecond
 	for _, expectedHolder := range []int{2, 3} {
 		stalled := claims[len(claims)-1].ID
-		require.Empty(t, h.advanceTime(reportDelay, func() []claim.Claim {
-			return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
-		}))
+		require.Empty(t, h.advanceTime(reportDelay, reportSlots))
 		h.sendReport(h.holders[stalled], claim.Report{Slots: claim.Slots{claim.IdleSlack}, StalledClaims: []claim.ID{stalled}})
 		claims = requireClaims(t, "b:199", h.advanceTime(2*claim.TickInterval, nil))
 		require.EqualValues(t, expectedHolder, h.holders[claims[0].ID])
 	}
+	h.advanceTime(encodeTime+100*time.Millisecond, reportSlots)
+	require.False(t, slices.ContainsFunc(h.truncations, func(cancelled claim.Truncation) bool { return cancelled.ID == claims[0].ID }),
+		"the claim of worker 3 was cancelled")
+	return h.now - startedAt
 }
 
 func TestAMustClaimThatWasDeferredGoesToAnotherWorker(t *testing.T) {
