@@ -15,9 +15,15 @@ a faulty worker could overtake a healthy one whose read took 6 s: 1 of 16 intact
 **Cost.** A damaged title starts after 2.3-2.4 s on two idle workers, against 2.0 s on one. It took 3.7-3.9 s while the first probe ran to its end.
 If a probe is hedged before it reaches the damage, the retry also waits for the hedge.
 After 2 s without a result or a slot on another worker, the first one can take the retry. While it could not, a tester (a model) measured a start of 44 s for a damaged title
-beside a worker with hung reads. That now takes 2.2 to 4.2 s, against 2.3 to 3.0 s while a hedge counted as the retry.
+beside a worker with hung reads. That then took 2.2 to 4.2 s, against 2.3 to 3.0 s while a hedge counted as the retry.
 
-**Open.** A hedge can publish after 3.5 s instead of 1.5 s, so with the read of 6 s, 1 of 16 titles still got 410. None did without the timeout, but the scheduler cannot tell a slow worker from a hung one.
-`TestAnIncompleteHedgeDoesNotOvertakeASlowProbe` is expected to fail.
+**Second fix.** A hedge could still publish after 3.5 s, so with the read of 6 s, 1 of 16 titles got 410. A hedge now goes to a third worker if one can take it.
+Otherwise the worker that lacked the chunk waits for the running probe, until its worker reports a stalled source, which takes 5 s, or for 10 s.
+The cost is that wait, for a damaged title on two workers of which one hangs.
 
-**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestAHungProbeDoesNotBlockAnIncompleteHedge`, `TestProbeWithoutAClaimStopsAtAMissingChunk`.
+**Open.** The scheduler cannot tell a slow worker from a hung one, and without a timeout a damaged title started after 44 s. So an incomplete probe is still published
+if the only other worker exceeds those limits, or if no other has a slot for 2 s. `TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe` is expected to fail.
+
+**Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestProbeWithoutAClaimStopsAtAMissingChunk`,
+`TestAnIncompleteHedgeDoesNotOvertakeASlowProbe`, `TestAnIncompleteProbeDoesNotHedgeItsSlowRetry`, `TestAThirdWorkerReplacesAnIncompleteHedge`,
+`TestAProbeThatHangsWithoutAReportBlocksAnIncompleteHedgeForTenSeconds` and `TestAHungProbeDoesNotBlockAnIncompleteHedge`, whose hung worker now reports its stall.

@@ -118,11 +118,10 @@ func (t *leaseTable) hedgeLease(held *lease) {
 		pending.countLeases(held.Part) != 1 || held.Part.IsWhole() && len(pending.leases) > 1 {
 		return
 	}
-	target := t.pool.findTargetExcept(held.holder)
+	target := t.selectHedgeTarget(held, pending)
 	if target == nil {
 		return
 	}
-	target = t.pool.selectReadingTarget(target, pending)
 	viewers := held.track.title.viewers
 	offset := slices.IndexFunc(viewers, func(candidate *viewer) bool {
 		return candidate.findTier(index) == demand.Must && (index < held.nextIndex || !candidate.session.isBulk())
@@ -142,4 +141,21 @@ func (t *leaseTable) hedgeLease(held *lease) {
 		t.statistics.HedgeCount++
 		t.hedges = append(t.hedges, pushed)
 	}
+}
+
+// selectHedgeTarget returns the worker for a hedge of held, or nil. A worker whose probe was incomplete would publish
+// its next one, so it is the last choice.
+func (t *leaseTable) selectHedgeTarget(held *lease, pending *pendingSegment) *worker {
+	target := t.pool.findTargetExcept(held.holder)
+	if target == nil {
+		return nil
+	}
+	target = t.pool.selectReadingTarget(target, pending)
+	if failed := pending.failure; failed != nil && failed.hadIncompleteProbe && slices.Contains(failed.workers, target) {
+		other := t.pool.findTargetExcept(held.holder, target)
+		if failed.awaitsProbe(t.now, held.holder) || other != nil && !other.mayLackSource() && other.hasMustSlot() {
+			return other
+		}
+	}
+	return target
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// otherWorkerTimeout is the wait for another worker's slot, after which any worker may repeat a failed attempt.
 	otherWorkerTimeout = 2 * time.Second
+	// slowProbeTimeout is the wait for another worker's running probe, after which an incomplete one may be repeated and published.
+	slowProbeTimeout = 10 * time.Second
 	// confirmingWorkerCount is the number of workers that must fail before a permanent error reaches viewers.
 	confirmingWorkerCount = 2
 )
@@ -50,6 +52,11 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 // needsCompleteProbe reports whether another worker must confirm an unreadable chunk that holder finds.
 func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
 	return first.track.ensurePending(first.index).failure == nil && t.pool.findTargetExcept(holder) != nil
+}
+
+// awaitsProbe reports whether only one worker has found a chunk unreadable, and the probe on prober may still read it.
+func (f *failure) awaitsProbe(now time.Duration, prober *worker) bool {
+	return f != nil && f.hadIncompleteProbe && len(f.workers) == 1 && prober.sourceStall == "" && now < f.failedAt+slowProbeTimeout
 }
 
 // findTargetExcept returns the best other worker that takes claims, or nil.

@@ -120,48 +120,93 @@ func TestAnIncompleteHedgeOfAProbeNeedsASecondWorker(t *testing.T) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, claim.IdleSlack)
 	h.reportSlots(2, -time.Minute)
-	claims := h.stateDemand(1, demand.Demand{
-		Title: newTitle("a"), Tracks: []segment.Track{segment.TrackManifest},
-		Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
-	})
-	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...) }
-	claims = append(claims, h.advanceTime(3*time.Second, reportSlots)...)
+	claims := append(h.demandProbe(), h.advanceTime(3*time.Second, h.reportSlowProbe)...)
 	require.Len(t, claims, 2)
 	for _, held := range claims {
 		require.True(t, held.NeedsCompleteProbe)
-		h.sendReport(h.holders[held.ID], claim.Report{Outcomes: []claim.Outcome{{
-			ID: held.ID, Key: getFirstKey(held), Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
-		}}})
+		h.failIncompleteProbe(held)
 	}
-	require.False(t, h.advanceTime(time.Second/2, reportSlots)[0].NeedsCompleteProbe)
+	require.False(t, h.advanceTime(time.Second/2, h.reportSlowProbe)[0].NeedsCompleteProbe)
 	require.Empty(t, h.failures)
 }
 
 func TestAHungProbeDoesNotBlockAnIncompleteHedge(t *testing.T) {
-	require.False(t, repeatIncompleteHedge(t).NeedsCompleteProbe)
+	h := failIncompleteHedge(t)
+	claims := h.advanceTime(3*time.Second, func() []claim.Claim {
+		report := claim.Report{Slots: claim.Slots{0}}
+		if h.now >= 5*time.Second { // The delay of objectstore.MonitoredStore.
+			report.SourceStall = "no answer"
+		}
+		return append(h.sendReport(1, report), h.reportSlots(2, claim.IdleSlack)...)
+	})
+	require.False(t, claims[0].NeedsCompleteProbe)
+}
+
+func TestAProbeThatHangsWithoutAReportBlocksAnIncompleteHedgeForTenSeconds(t *testing.T) {
+	h := failIncompleteHedge(t)
+	require.False(t, h.advanceTime(10*time.Second, h.reportSlowProbe)[0].NeedsCompleteProbe)
 }
 
 func TestAnIncompleteHedgeDoesNotOvertakeASlowProbe(t *testing.T) {
+	h := failIncompleteHedge(t)
+	require.Empty(t, h.advanceTime(9*time.Second, h.reportSlowProbe))
+}
+
+func TestAnIncompleteProbeDoesNotHedgeItsSlowRetry(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(2, claim.IdleSlack)
+	h.reportSlots(1, -time.Minute)
+	first := h.demandProbe()[0]
+	h.reportSlots(1, claim.IdleSlack)
+	require.EqualValues(t, 1, h.holders[h.failIncompleteProbe(first)[0].ID])
+	require.Empty(t, h.advanceTime(9*time.Second, h.reportSlowProbe))
+}
+
+func TestAThirdWorkerReplacesAnIncompleteHedge(t *testing.T) {
+	for _, sourceStall := range []string{"", "no answer"} {
+		t.Run(sourceStall, func(t *testing.T) {
+			h := failIncompleteHedge(t)
+			claims := h.advanceTime(3*time.Second, func() []claim.Claim {
+				return slices.Concat(h.sendReport(1, claim.Report{Slots: claim.Slots{0}, SourceStall: sourceStall}),
+					h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
+			})
+			require.Len(t, claims, 1)
+			require.EqualValues(t, 3, h.holders[claims[0].ID])
+		})
+	}
+}
+
+func TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe(t *testing.T) {
+	h := failIncompleteHedge(t)
 	var symptom error
-	if !repeatIncompleteHedge(t).NeedsCompleteProbe {
+	if claims := h.advanceTime(20*time.Second, h.reportSlowProbe); len(claims) > 0 && !claims[0].NeedsCompleteProbe {
 		symptom = errors.New("the only worker that has found a missing chunk may publish its probe")
 	}
 	knownbug.Expect(t, symptom)
 }
 
-// repeatIncompleteHedge returns the claim that follows an incomplete hedge while the first claim of a probe runs.
-func repeatIncompleteHedge(t *testing.T) claim.Claim {
+// failIncompleteHedge returns a harness in which worker 1 has probed for 3 s, and the hedge on worker 2 has just lacked a chunk.
+func failIncompleteHedge(t *testing.T) *schedulerHarness {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(1, claim.IdleSlack)
 	h.reportSlots(2, -time.Minute)
-	h.stateDemand(1, demand.Demand{
+	h.demandProbe()
+	require.Empty(t, h.failIncompleteProbe(h.advanceTime(3*time.Second, h.reportSlowProbe)[0]))
+	return h
+}
+
+func (h *schedulerHarness) demandProbe() []claim.Claim {
+	return h.stateDemand(1, demand.Demand{
 		Title: newTitle("a"), Tracks: []segment.Track{segment.TrackManifest},
 		Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
 	})
-	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...) }
-	hedge := h.advanceTime(3*time.Second, reportSlots)[0]
-	h.sendReport(h.holders[hedge.ID], claim.Report{Outcomes: []claim.Outcome{{
-		ID: hedge.ID, Key: getFirstKey(hedge), Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
-	}}})
-	return h.advanceTime(3*time.Second, reportSlots)[0]
+}
+
+// reportSlowProbe reports that worker 1 is busy and worker 2 is idle.
+func (h *schedulerHarness) reportSlowProbe() []claim.Claim {
+	return append(h.reportSlots(1, 0), h.reportSlots(2, claim.IdleSlack)...)
+}
+
+func (h *schedulerHarness) failIncompleteProbe(held claim.Claim) []claim.Claim {
+	return h.reportOutcome(held, claim.Outcome{Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)})
 }

@@ -10,6 +10,8 @@ import (
 
 func (w *worker) mayLackSource() bool { return w.sourceStall != "" || w.hasOverdueEncode }
 
+func (w *worker) hasMustSlot() bool { return w.slots.GetMaxSlack() > demand.MustDeadline }
+
 // markOverdue sets worker.hasOverdueEncode if the lease has encoded nothing.
 func (l *lease) markOverdue() {
 	if l.nextIndex == l.Segments.Start {
@@ -26,7 +28,7 @@ func (p *workerPool) selectReadingTarget(target *worker, pending *pendingSegment
 	best := target
 	for _, node := range p.targets {
 		candidate := node.Value
-		if !candidate.mayLackSource() && candidate.slots.GetMaxSlack() > demand.MustDeadline &&
+		if !candidate.mayLackSource() && candidate.hasMustSlot() &&
 			(best == target || node.Key < best.node.Key) &&
 			!slices.ContainsFunc(pending.leases, func(held *lease) bool { return held.holder == candidate }) {
 			best = candidate
