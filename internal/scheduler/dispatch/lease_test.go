@@ -117,8 +117,9 @@ func measureWaitForThirdWorker(t *testing.T, encodeTime time.Duration) time.Dura
 		require.EqualValues(t, expectedHolder, h.holders[claims[0].ID])
 	}
 	h.advanceTime(encodeTime+100*time.Millisecond, reportSlots)
-	require.False(t, slices.ContainsFunc(h.truncations, func(cancelled claim.Truncation) bool { return cancelled.ID == claims[0].ID }),
-		"the claim of worker 3 was cancelled")
+	for _, truncation := range h.truncations {
+		require.NotEqual(t, claims[0].ID, truncation.ID, "the claim of worker 3 was cancelled")
+	}
 	return h.now - startedAt
 }
 

@@ -208,5 +208,6 @@ func (h *schedulerHarness) reportSlowProbe() []claim.Claim {
 }
 
 func (h *schedulerHarness) failIncompleteProbe(held claim.Claim) []claim.Claim {
-	return h.reportOutcome(held, claim.Outcome{Kind: claim.Failed, Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)})
+	err := problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)
+	return h.reportOutcome(held, claim.Outcome{Kind: claim.Failed, Err: err})
 }
