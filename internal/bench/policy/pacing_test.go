@@ -1,11 +1,14 @@
 package policy
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
@@ -44,4 +47,38 @@ func TestViewersWhoRaiseTheirRateStallNobodyElse(t *testing.T) {
 			require.Less(t, simulate(t, config).RebufferRatio, 0.5, "the admission covers at least half of the new demand")
 		})
 	}
+}
+
+func TestAFastViewerKeepsItsAdmissionThroughAShortPause(t *testing.T) {
+	t.Parallel()
+	resumed := simulatePauseOfFastViewers(t, 10)
+	require.Zero(t, resumed.StalledViewerCount)
+	requireNoneLate(t, resumed)
+}
+
+func TestAFastViewerKeepsItsAdmissionThroughALongPause(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if ratio := simulatePauseOfFastViewers(t, 45).RebufferRatio; ratio > 0.01 {
+		symptom = fmt.Errorf("the viewers who paused rebuffer %.1f%%, expected at most 1%%", 100*ratio)
+	}
+	knownbug.Expect(t, symptom)
+}
+
+// simulatePauseOfFastViewers scores four viewers at rate 2, who pause for pauseSeconds while newcomers wait.
+func simulatePauseOfFastViewers(t *testing.T, pauseSeconds float64) *report.Report {
+	const viewerCount, fastCount = 60, 4
+	config, _ := buildCheckedConfig(t, 20, 2)
+	var lines []trace.Line
+	for index := range viewerCount {
+		lines = append(lines, createSession(index, float64(index), 400, index, 0)...)
+		if viewer := new(float64(index)); index < fastCount {
+			lines[len(lines)-2].Rate = new(2.0)
+			lines = append(lines, trace.Line{AtSeconds: new(90.0), Viewer: viewer, Rate: new(0.0)},
+				trace.Line{AtSeconds: new(90 + pauseSeconds), Viewer: viewer, Rate: new(2.0)})
+		}
+	}
+	config.Trace = buildTrace(t, lines)
+	config.IsExcluded = func(title *trace.Title) bool { return title.Number >= fastCount }
+	return simulate(t, config)
 }

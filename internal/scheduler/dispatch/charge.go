@@ -91,11 +91,21 @@ func (t *sessionTable) estimatePossibleLoad(queued *cursor, load ledger.Load) le
 	if queued.viewer.Rate == 0 && t.now-queued.viewer.playedAt > chargeHorizon {
 		return ledger.Load{}
 	}
+	load = load.Scale(queued.viewer.getResumptionFactor(t.now))
 	// Cheap encodes end first, so the estimates are too low during a burst of arrivals.
 	if queued.track.publishedCount < settledSegmentCount {
 		load[ledger.Workers] *= reserveRatio
 	}
 	return load
+}
+
+// getResumptionFactor returns the factor by which the end of a pause of up to chargeHorizon raises the viewer's demand,
+// which is that of rate 1 meanwhile. It is 1 for a viewer who plays.
+func (v *viewer) getResumptionFactor(now time.Duration) float64 {
+	if v.Rate > 0 || now-v.playedAt > chargeHorizon {
+		return 1
+	}
+	return max(v.playedRate, 1)
 }
 
 // estimateAddedLoad returns the mean rate, within chargeHorizon, of the must work that

@@ -32,8 +32,9 @@ func getRenditionWork(id segment.Track) float64 {
 
 func (s *session) computeStatedRate() (rate float64) {
 	for _, member := range s.viewers {
+		factor := member.getResumptionFactor(s.table.now)
 		for _, id := range member.Tracks {
-			rate = max(rate, getRenditionWork(id)/member.computePlayTime(segment.Duration).Seconds())
+			rate = max(rate, getRenditionWork(id)*factor/member.computePlayTime(segment.Duration).Seconds())
 		}
 	}
 	return rate

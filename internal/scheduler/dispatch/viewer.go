@@ -41,6 +41,8 @@ type viewer struct {
 	playsAt time.Duration
 	// playedAt is the time of the last statement with a nonzero rate, or else of the first.
 	playedAt time.Duration
+	// playedRate is the rate of that statement.
+	playedRate float64
 	// wasWaiting is the state of the session when it was last applied to the viewer.
 	wasWaiting bool
 	// isAdvancing means that the playhead is playing and has moved forward since the previous statement.
@@ -135,7 +137,7 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 	current.Demand, current.statedAt, current.playsAt = stated, statedAt, statedAt
 	current.startedAt = max(current.startedAt, statedAt-stated.SinceSeek)
 	if stated.Rate > 0 || current.title == nil {
-		current.playedAt = statedAt
+		current.playedAt, current.playedRate = statedAt, stated.Rate
 	}
 	if stated.Rate == 0 {
 		current.playsAt += expectedPause
