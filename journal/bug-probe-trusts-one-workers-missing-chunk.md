@@ -19,7 +19,8 @@ beside a worker with hung reads. That then took 2.2 to 4.2 s, against 2.3 to 3.0
 
 **Second fix.** A hedge could still publish after 3.5 s, so with the read of 6 s, 1 of 16 titles got 410. A hedge now goes to a third worker if one can take it.
 Otherwise the worker that lacked the chunk waits for the running probe, until its worker reports a stalled source, which takes 5 s, or for 10 s.
-The cost is that wait, for a damaged title on two workers of which one hangs.
+With mock S3 that answers 404 to one worker and delays each read of the others by 2 s, 6 of 6 titles got 410 on two workers and 2 of 3 on three. Now none does, and they
+start after the slow probe's 11.5 s. The cost is the wait of a damaged title on two workers of which one hangs: 3.7 to 6.9 s instead of 4.0 to 5.5 s, in three starts each.
 
 **Open.** The scheduler cannot tell a slow worker from a hung one, and without a timeout a damaged title started after 44 s. So an incomplete probe is still published
 if the only other worker exceeds those limits, or if no other has a slot for 2 s. `TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe` is expected to fail.
