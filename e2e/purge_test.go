@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/segment"
@@ -103,6 +104,39 @@ func TestLossOfMostDisksGivesNoURLASecondVersion(t *testing.T) {
 	waitForStatusText(t, cluster, "purge --unreadable")
 	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "--unreadable")
 	requireNewURL(t, cluster, path)
+}
+
+func TestLossOfMostDisksKeepsTheOriginalsWhoseDigestsSurvived(t *testing.T) {
+	t.Parallel()
+	source := createFilmSource(t, 6*time.Second)
+	cluster := startCluster(t, source, "--restart=false", "--workers=1", "--original-digest-only")
+	// The two remaining nodes then hold a copy of every object.
+	require.NoError(t, cluster.StopNode(t.Context(), "store-0", syscall.SIGKILL))
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	fetchCurrentSegment(t, cluster, "film.mp4", 0)
+	title, err := gateway.GetTitle(t.Context(), "film.mp4")
+	require.NoError(t, err)
+	path := strings.Replace(title.Original.SegmentURLTemplate, "{index}", "0", 1)
+	expected := sendRequest(t, http.MethodGet, gateway.BaseURL+path, nil)
+	require.Equal(t, http.StatusOK, expected.Status)
+	restartStore(t, cluster, func() {
+		for _, name := range storeNames[:2] {
+			require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDirectory, name)))
+		}
+	})
+	waitForStatusText(t, cluster, "purge --unreadable")
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "--unreadable")
+	require.NoError(t, cluster.Stop())
+
+	// The new gateway has no cached segments.
+	cluster = startClusterIn(t, cluster.DataDirectory, source, "--workers=1", "--original-digest-only")
+	currentPath, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
+	require.NotContains(t, currentPath, title.Version)
+	rebuilt := sendRequest(t, http.MethodGet, cluster.Gateways[0]+path, nil)
+	require.Equal(t, http.StatusOK, rebuilt.Status, "%.200s", rebuilt.Body)
+	require.Equal(t, expected.Body, rebuilt.Body)
+	unbuiltPath := strings.Replace(title.Original.SegmentURLTemplate, "{index}", "1", 1)
+	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+unbuiltPath, nil).Status)
 }
 
 func TestSecondStoreGivesNoURLASecondVersion(t *testing.T) {

@@ -64,7 +64,6 @@ Only the rows with a figure on the right were run again, once, on three cores.
 | P4 and P6 for 50,000 viewers | Many machines |
 | Late waits in chaos runs that were attributed to a lack of CPU; requests without a session that waited 40 s in them | Those seeds on idle cores. [CI now judges two other runs](bug-checker-passes-unchecked-histories.md) |
 | 31 misses of P6 during a growth after a restart of both schedulers | The series from seed 2011110. The two seeds were not recorded. Its first 5 of 168 seeds now had no miss in 174 checks of P6 |
-| One run of `random-operator` 2011112 had 29 violations of P1 and 302 of P5. The printed ones are 410 `version_gone`, after a restore and the loss of most disks | A diagnosis of whether the product or the checker is wrong |
 | `busy` must windows in `destroy-minority` 4028891 | A reproduction: the seed [passed twice](promise-checks.md) after a fix that fits it. A third run had no violation of P5, but 3 waits of 4 s while a node waited 3.2 s for a CPU |
 | A source comparison delays its own title's next segment | A larger title, or a slow disk. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
 | Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | A reproduction |

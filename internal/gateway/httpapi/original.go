@@ -61,7 +61,11 @@ func (s *server) newRemux(
 				s.Monitor.RemuxWaits.AddWait(wait)
 			}
 		}(time.Now())
-		title, err := s.Titles.RequireCurrentVersion(ctx, titleID, key.Title.Version)
+		requireVersion := s.Titles.RequireRebuildableVersion
+		if shouldPublish {
+			requireVersion = s.Titles.RequireCurrentVersion
+		}
+		title, err := requireVersion(ctx, titleID, key.Title.Version)
 		if err != nil {
 			return storeclient.Object{}, false, err
 		}

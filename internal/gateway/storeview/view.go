@@ -86,6 +86,8 @@ type View struct {
 	titleCount atomic.Int64
 	resetCount atomic.Uint64
 	series     atomic.Uint32
+	// endedSeries is nil before the first model.EventSeries.
+	endedSeries atomic.Pointer[[]segment.Series]
 }
 
 type stripe struct {
@@ -110,6 +112,7 @@ func New(config Config) *View {
 		if event.Kind == model.EventReset {
 			view.resetTitles()
 		} else if event.Kind == model.EventSeries {
+			view.endedSeries.Store(&event.EndedSeries)
 			view.series.Store(uint32(event.Series))
 		} else if title := view.findTitle(event.Title); title != nil {
 			title.applyEvent(event)
@@ -168,6 +171,14 @@ func (v *View) FailFetch(key segment.Key, err error) {
 
 // GetSeries returns the store's latest series. It is valid once any title is synchronized.
 func (v *View) GetSeries() segment.Series { return segment.Series(v.series.Load()) }
+
+// ListEndedSeries returns the store's series before the latest one. The result is read-only.
+func (v *View) ListEndedSeries() []segment.Series {
+	if ended := v.endedSeries.Load(); ended != nil {
+		return *ended
+	}
+	return nil
+}
 
 // CountTitles returns the number of subscribed title versions.
 func (v *View) CountTitles() int64 { return v.titleCount.Load() }

@@ -83,6 +83,22 @@ func (r *Resolver) findSurvivingVersion(ctx context.Context, current segment.Tit
 	return current
 }
 
+// RequireRebuildableVersion is RequireCurrentVersion for a segment that is rebuilt from its digest record. That publishes
+// nothing, so it also accepts the last generation of the current revision in an ended series.
+func (r *Resolver) RequireRebuildableVersion(ctx context.Context, id string, version segment.Version) (segment.TitleRef, error) {
+	current, err := r.RequireCurrentVersion(ctx, id, version)
+	if problem.GetCode(err) != problem.VersionGone || current.Revision == "" {
+		return current, err
+	}
+	for _, series := range r.config.View.ListEndedSeries() {
+		first := segment.NewTitleRef(id, current.Revision, r.config.Profile, series.GetFirstGeneration())
+		if open, err := r.findOpenGeneration(ctx, first); err != nil || open.Version == version {
+			return open, err
+		}
+	}
+	return current, err
+}
+
 // listStoredVersions returns the versions of title id, last probed first, or none if it cannot read them all.
 func (r *Resolver) listStoredVersions(ctx context.Context, id string) (versions []storedVersion) {
 	entries, err := r.config.Store.ListEntries(ctx, id)
