@@ -11,6 +11,4 @@ Audio stays with ffmpeg: in four edits of AAC and of PCM, it was at most 16 ms o
 
 **Cost.** One more process for each cut in a job. Other titles are unaffected.
 
-**Open.** The same tester found that the rate of an edit is ignored, as in ffmpeg. No fix was tried: audio would need a change of tempo.
-
-**Tests.** `TestSeveralEditsShowTheirFrames`. `TestEditPlaysAtItsRate` is expected to fail.
+**Tests.** `TestSeveralEditsShowTheirFrames`. For the rate of an edit, see bug-mp4-edit-rate-ignored.md.

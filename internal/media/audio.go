@@ -16,6 +16,8 @@ type Audio struct {
 	Drifts []TimestampDrift `json:",omitempty"`
 	// ffmpeg times the first MistimedFrameCount frames MistimedSampleOffset samples too late.
 	MistimedFrameCount, MistimedSampleOffset int64 `json:",omitempty"`
+	// Gaps holds the timestamps at which an edit list presents nothing, although ffmpeg decodes samples.
+	Gaps []AudioGap `json:",omitempty"`
 	// CodecDelay is how much earlier than its timestamp in the index a frame is presented.
 	CodecDelay time.Duration `json:",omitempty"`
 	// FrameDuration is that of the shortest of the first frames.
@@ -28,6 +30,9 @@ type Audio struct {
 	// JoinsPrevious means that the stream holds a further channel of the track of the stream before it.
 	JoinsPrevious bool `json:",omitempty"`
 }
+
+// AudioGap is a range of timestamps.
+type AudioGap struct{ Start, End time.Duration }
 
 // TimestampDrift is a range of uncorrected timestamps, within which they lose Rate seconds in each second.
 type TimestampDrift struct {

@@ -179,13 +179,3 @@ func TestSeveralEditsShowTheirFrames(t *testing.T) {
 		}
 	}
 }
-
-func TestEditPlaysAtItsRate(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, rewriteTrack(t, signal{extension: "mp4"}.generateSource(t), 0, func(track *mp4.TrakBox) {
-		edit := &track.Edts.Elst[0].Entries[0]
-		edit.SegmentDuration, edit.MediaRateInteger = edit.SegmentDuration/2, 2
-	}))
-	number := title.decodeSegment(t, 1)[0]
-	expectSymptom(t, number == 50, "segment 1 starts with frame %d, expected 100", number)
-}

@@ -135,7 +135,9 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		}
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		p.data.EditedVideo = p.tables.BuildEditedVideo(description, &p.pages)
-		return nil
+		p.tables.MarkAudioGaps(description)
+		p.data.IsRetimed = p.tables.IsRetimed(description)
+		return p.tables.CheckEditRates(description)
 	case description.IsMPEG():
 		if p.data.HasAllJumps = p.readsEveryPacket; !p.data.HasAllJumps {
 			description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)

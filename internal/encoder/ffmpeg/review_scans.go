@@ -32,6 +32,8 @@ func (r *review) compareScans(context.Context) error {
 		return newDefect("a jump of the timestamps was missed, or a pause was removed")
 	case r.current.data.Description.Format == "avi" && len(r.current.data.Patches) != len(r.stored.data.Patches):
 		return newDefect("seeks counted the entries of a damaged index")
+	case r.current.data.IsRetimed && (!r.stored.data.IsRetimed || r.storedManifest.IsProvisional):
+		return newDefect("the rate of an edit, or a gap between two, was ignored")
 	case current == nil:
 		return nil
 	case current.HasUnorderedTimestamps != stored.HasUnorderedTimestamps || current.DecoderDelay != stored.DecoderDelay ||

@@ -35,6 +35,8 @@ type titleData struct {
 	mpeg.Layout
 	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
 	EditedVideo *mp4.EditedVideo `json:",omitempty"`
+	// IsRetimed is the result of mp4.Tables.IsRetimed.
+	IsRetimed bool `json:",omitempty"`
 	// HasAllJumps means that Layout is that of a full probe.
 	HasAllJumps bool `json:",omitempty"`
 	// SampledStreamIDs holds the MPEG streams of which the probe has read a packet, played or not. Earlier releases omit it.

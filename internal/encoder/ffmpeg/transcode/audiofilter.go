@@ -111,6 +111,7 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 		end := float64(s.outputEnd)/float64(s.outputRate) + lateInputMargin.Seconds()
 		filter += fmt.Sprintf(",atrim=end=%f,aselect='st(0,max(ld(0),lt(pts,0)))'", end)
 	}
+	filter += s.buildGapFilters()
 	if s.audio.Gains != nil {
 		filter += "," + buildPanFilter(s.audio.Gains)
 	}
@@ -119,6 +120,18 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 		return fmt.Sprintf("%s,atrim=start_pts=%d:end_pts=%d", filter, start, max(s.countSamples(s.audio.End)-s.sourceStart, start))
 	}
 	return filter + ",atrim=start_pts=0"
+}
+
+// buildGapFilters mutes the frames that start in an element of Audio.Gaps near the span. Each filter follows a comma.
+func (s audioSpan) buildGapFilters() (filters string) {
+	timeRange := s.getTimeRange()
+	origin := timeRange.Start + decoderPreRoll + media.TimestampPrecision
+	for _, gap := range s.audio.Gaps {
+		if gap.End > timeRange.Start && gap.Start < timeRange.End {
+			filters += fmt.Sprintf(",volume=0:enable='between(t,%f,%f)'", (gap.Start - origin).Seconds(), (gap.End - origin).Seconds())
+		}
+	}
+	return filters
 }
 
 // buildDriftFilter adds Audio.ComputeDrift to the timestamps. It is exact only near the span, which keeps it short.

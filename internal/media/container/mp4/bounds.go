@@ -2,6 +2,7 @@ package mp4
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -17,29 +18,38 @@ type editList struct {
 	starts []int64
 	// ranges holds the start and the end of each such entry in ticks of the movie.
 	ranges [][2]int64
+	// rates holds the media rate of each such entry.
+	rates []float64
 	// end is that of the last such entry in ticks of the movie, or 0 if the list does not end the track.
 	end int64
+	// total is the duration of all entries in ticks of the movie.
+	total int64
 	// isOpen means that the last entry presents media, and has the duration 0.
 	isOpen bool
 }
 
 func parseEditList(edits box) (list editList) {
-	const emptyEdit = -1
-	var total int64
+	const emptyEdit, normalRate = -1, 1 << 16
 	for entry := range min(edits.getWord(1), int64(len(edits)/wordBytes)) {
-		duration, start := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry)))
+		duration, start, rate := edits.getWord(2+3*entry), int64(int32(edits.getWord(3+3*entry))), edits.getWord(4+3*entry)
 		if edits.getVersion() == 1 {
-			duration, start = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry)
+			duration, start, rate = edits.getDoubleWord(2+5*entry), edits.getDoubleWord(4+5*entry), edits.getWord(6+5*entry)
 		}
-		if total, list.isOpen = total+duration, duration == 0 && start != emptyEdit; start != emptyEdit {
-			list.starts, list.end = append(list.starts, start), total
-			list.ranges = append(list.ranges, [2]int64{total - duration, total})
+		if list.total, list.isOpen = list.total+duration, duration == 0 && start != emptyEdit; start != emptyEdit {
+			list.starts, list.end = append(list.starts, start), list.total
+			list.ranges = append(list.ranges, [2]int64{list.total - duration, list.total})
+			list.rates = append(list.rates, float64(int32(rate))/normalRate)
 		}
 	}
 	if list.isOpen {
 		list.end = 0
 	}
 	return list
+}
+
+// isDwell reports whether the entry at index holds one frame. Some muxers write the rate 0 into every entry.
+func (l editList) isDwell(index int) bool {
+	return l.rates[index] == 0 && slices.ContainsFunc(l.rates, func(rate float64) bool { return rate > 0 })
 }
 
 // findEditEnd returns the timestamp at which the edit list ends a track, or the largest one.

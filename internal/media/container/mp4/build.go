@@ -50,6 +50,8 @@ type trackBuilder struct {
 	edits                editList
 	// hasEditedSamples means that only its several edits make a video track invalid.
 	hasEditedSamples bool
+	// isRetimed means that the timescale includes the rate of the edits, or that the probe has recorded a dwell edit or a gap.
+	isRetimed bool
 	// restartDelay is added to the decode times of fragments, so that they do not fall.
 	restartDelay time.Duration
 	// lastJump is the distance of the decode time of lastFragment from the end of the fragment before it.
@@ -139,6 +141,7 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables,
 			tables.movie, tables.movieOffset, tables.movieSize = payload, offset, size
 			tables.hideApertures(offset + headerSize)
 			if tables.addMovie(payload); tables.movie.findBox("mvex") == nil {
+				tables.applyEditRates(offset + headerSize)
 				tables.closeOpenEdits(offset + headerSize)
 			}
 		case boxType == "ftyp" && tables.builders != nil:

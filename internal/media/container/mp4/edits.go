@@ -2,6 +2,7 @@ package mp4
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -24,6 +25,8 @@ type EditedVideo struct {
 type Edit struct {
 	Start, End time.Duration
 	Shift      int64
+	// IsDwell means that the frame at Start is held up to End.
+	IsDwell bool `json:",omitempty"`
 }
 
 // BuildEditedVideo returns nil unless the video of description has several valid edits. It sets the bounds of that stream.
@@ -42,6 +45,7 @@ func (t *Tables) BuildEditedVideo(description *media.Description, pages *contain
 	}
 	video.Start, video.End = edits[0].Start, edits[len(edits)-1].End
 	description.SetOrigin()
+	builder.isRetimed = builder.isRetimed || slices.ContainsFunc(edits, func(edit Edit) bool { return edit.IsDwell })
 	return &EditedVideo{Track: builder.buildTrack(pages), Edits: edits, IsReordered: builder.maxCompositionOffset > 0}
 }
 
@@ -54,17 +58,44 @@ func (b *trackBuilder) listEdits(movieTimescale container.Timescale) (edits []Ed
 		}
 		edit := Edit{Start: movieTimescale.ConvertToDuration(bounds[0]), End: movieTimescale.ConvertToDuration(bounds[1])}
 		edit.Shift = int64(math.Round(edit.Start.Seconds()*float64(timescale))) - b.edits.starts[index]
-		if last := len(edits) - 1; last >= 0 && edits[last].End == edit.Start &&
+		edit.IsDwell = b.edits.isDwell(index)
+		if last := len(edits) - 1; last >= 0 && edits[last].End == edit.Start && !edit.IsDwell && !edits[last].IsDwell &&
 			timescale.ConvertToDuration(edits[last].Shift-edit.Shift).Abs() <= media.TimestampPrecision {
 			edits[last].End = edit.End
 		} else {
 			edits = append(edits, edit)
 		}
 	}
-	if last := len(edits) - 1; last >= 0 {
+	if last := len(edits) - 1; last >= 0 && !edits[last].IsDwell {
 		edits[last].End = min(edits[last].End, timescale.ConvertToDuration(b.endPTS+edits[last].Shift))
 	}
 	return edits
+}
+
+// MarkAudioGaps sets media.Audio.Gaps to the empty and dwell edits of each track with several edits.
+// ffmpeg fills all but the leading empty ones with samples.
+func (t *Tables) MarkAudioGaps(description *media.Description) {
+	timescale := t.getMovieTimescale()
+	for _, audio := range description.Audio {
+		builder := t.builders[audio.ID]
+		if builder == nil || t.isFragmented || len(builder.edits.ranges) < 2 || len(builder.edits.ranges) > maxEditCount {
+			continue
+		}
+		previousEnd := builder.edits.ranges[0][0]
+		addGap := func(end int64) {
+			if end > previousEnd {
+				gap := media.AudioGap{Start: timescale.ConvertToDuration(previousEnd), End: timescale.ConvertToDuration(end)}
+				audio.Gaps, builder.isRetimed = append(audio.Gaps, gap), true
+			}
+		}
+		for index, bounds := range builder.edits.ranges {
+			if !builder.edits.isDwell(index) {
+				addGap(bounds[0])
+				previousEnd = bounds[1]
+			}
+		}
+		addGap(builder.edits.total)
+	}
 }
 
 // SelectEdit returns video and its index as they would be with only the edit at index.
@@ -74,6 +105,8 @@ func (e *EditedVideo) SelectEdit(video media.Video, index int) (*media.Video, In
 		// The first frame of the edit can start before it.
 		video.Start = track.Timescale.ConvertToDuration(track.PageStarts[0] + track.Shift)
 	}
-	video.End, video.IsCut = edit.End, true
+	if video.End, video.IsCut = edit.End, true; edit.IsDwell {
+		video.End = edit.Start + 2*media.TimestampPrecision
+	}
 	return &video, Index{video.Index: track}
 }
