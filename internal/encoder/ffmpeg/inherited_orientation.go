@@ -19,7 +19,7 @@ func (s *parameterSearch) watchOrientationMessages() *atomic.Bool {
 }
 
 // findInheritedOrientations reads every packet, and returns media.Video.InheritedOrientations.
-func (s *parameterSearch) findInheritedOrientations() (table media.OrientationTable, _ error) {
+func (s *parameterSearch) findInheritedOrientations() (media.OrientationTable, error) {
 	bounds, err := s.listRangeBounds()
 	if err != nil {
 		return nil, err
@@ -41,10 +41,5 @@ func (s *parameterSearch) findInheritedOrientations() (table media.OrientationTa
 			return nil, err
 		}
 	}
-	for _, gop := range tracker.ListOpenGOPs() {
-		if gop.Orientation != table.FindOrientation(gop.Time, s.video.Orientation) {
-			table = append(table, gop)
-		}
-	}
-	return table, nil
+	return tracker.BuildInheritedTable(), nil
 }

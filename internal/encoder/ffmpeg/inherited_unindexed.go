@@ -27,7 +27,11 @@ func (p *titleProbe) probeUnindexedSets(ctx context.Context) (err error) {
 	case !scanner.CanScanParameterSets():
 		return nil
 	case p.readsEveryPacket || scanner.IsSmall():
+		scanner.Orientations = probe.NewOrientationScan(video)
 		video.HasUnindexedInheritedSets, err = scanUnindexedSets(ctx, scanner, func(time.Duration) error { return nil })
+		if err == nil && !p.data.HasRepeatedTimestamps() {
+			video.InheritedOrientations, err = scanner.FindInheritedOrientations(ctx)
+		}
 		if _, hasExited := errors.AsType[*process.ExitError](err); hasExited {
 			return nil // The encodes report any damage.
 		} else if isDamage(err) && !p.data.Description.IsMPEG() {

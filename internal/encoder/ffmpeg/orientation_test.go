@@ -152,6 +152,48 @@ func TestOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 
 func TestUnindexedOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 	t.Parallel()
-	source := orientedSource{"h264", "ts", "open-gop=1:bframes=2", 175, map[int]orientationMessage{40: halfTurnMessage}}
-	expectSymptom(t, probeTitle(t, source.generateSource(t)).isUpright(t, 2), "segment 2 has the orientation of the first frame")
+	messages := map[int]orientationMessage{40: halfTurnMessage, 160: cancelMessage}
+	for name, source := range map[string]orientedSource{
+		"ts":      {"h264", "ts", "open-gop=1:bframes=2", 275, messages},
+		"flv":     {"h264", "flv", "open-gop=1:bframes=2", 275, messages},
+		"hevc":    {"hevc", "ts", "log-level=none:pools=1:open-gop=1", 275, messages},
+		"sampled": {"h264", "ts", "open-gop=1:bframes=2", 275, messages},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := source.generateSource(t)
+			if name == "sampled" {
+				data = padTransportStream(data, 0x100, 64<<20)
+			}
+			title := probeTitle(t, data)
+			if name == "sampled" {
+				title.requireFullProbe(t, 1)
+			}
+			require.True(t, title.isUpright(t, 0))
+			require.False(t, title.isUpright(t, 2))
+			require.False(t, title.isUpright(t, 3))
+			require.True(t, title.isUpright(t, 4))
+			require.True(t, title.isUpright(t, 5))
+			if name != "sampled" {
+				title.editTitleData(t, func(data *titleData) { data.Description.Video.InheritedOrientations = nil })
+				require.ErrorContains(t, title.reviewProbeOfRevision2(t), "open GOPs did not inherit")
+			}
+		})
+	}
+}
+
+func TestLargeTitleWithoutAFullProbeKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
+	t.Parallel()
+	source := orientedSource{"h264", "ts", "open-gop=1:bframes=2", 400, map[int]orientationMessage{40: halfTurnMessage}}
+	title := probeTitle(t, padTransportStream(source.generateSource(t), 0x100, 64<<20))
+	expectSymptom(t, title.isUpright(t, 6), "segment 6 has the orientation of the first frame")
+}
+
+func TestOpenGOPsWithTheirOwnMessagesNeedNoFullProbe(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"ts", "flv"} {
+		title := probeTitle(t, generateFile(t, extension, "%s -t 12 -c:v libx264 -x264-params open-gop=1:keyint=25:scenecut=0 "+
+			"-bsf:v h264_metadata=display_orientation=insert:rotate=180", markerInput))
+		title.encodeTrack(t, segment.Track360p, 1)
+	}
 }

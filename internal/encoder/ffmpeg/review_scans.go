@@ -44,6 +44,8 @@ func (r *review) compareScans(context.Context) error {
 		return newDefect("reordered frames after an edit were shown late")
 	case current.UntimedFrameCount != stored.UntimedFrameCount:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")
+	case len(current.InheritedOrientations) > len(stored.InheritedOrientations):
+		return newDefect("open GOPs did not inherit a change of the orientation")
 	case current.HasUnindexedInheritedSets && !stored.HasUnindexedInheritedSets:
 		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
 	default:

@@ -156,6 +156,16 @@ func (t *OrientationTracker) AddPacket(packet []byte, instant time.Duration, isK
 // ListOpenGOPs returns the orientation that each keyframe without a message inherits from the packets before it.
 func (t *OrientationTracker) ListOpenGOPs() media.OrientationTable { return t.openGOPs }
 
+// BuildInheritedTable returns media.Video.InheritedOrientations, if the tracker has had every packet.
+func (t *OrientationTracker) BuildInheritedTable() (table media.OrientationTable) {
+	for _, gop := range t.openGOPs {
+		if gop.Orientation != table.FindOrientation(gop.Time, t.Default) {
+			table = append(table, gop)
+		}
+	}
+	return table
+}
+
 // ListChanges returns the changes in presentation order. Consecutive ones can have the same orientation.
 func (t *OrientationTracker) ListChanges() []media.OrientationChange {
 	return slices.SortedStableFunc(slices.Values(t.changes),

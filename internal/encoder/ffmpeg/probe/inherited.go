@@ -16,6 +16,9 @@ import (
 	"github.com/dimora/playhead/internal/media/inheritance"
 )
 
+// maxSEIBytes bounds the units that readHEVCPackets keeps for the next picture.
+const maxSEIBytes = 64 << 10
+
 // PacketVisitor receives the video packets in order. Returning an error ends the scan.
 type PacketVisitor func(stream *inheritance.Stream, packet inheritance.Packet, startsPicture bool) error
 
@@ -28,7 +31,7 @@ func (s Scanner) CanScanParameterSets() bool {
 	return inheritance.NewByteStream(s.Description.Video.Codec) != nil && s.Description.Format != media.FormatMP4
 }
 
-// ScanParameterSets lets ffmpeg copy the video from the start of the source, so it needs no index.
+// ScanParameterSets lets ffmpeg copy the video from the start of the source, so it needs no index. It also feeds Orientations.
 func (s Scanner) ScanParameterSets(ctx context.Context, visit PacketVisitor) error {
 	video, format, readPackets := s.Description.Video, "flv", readFLVPackets
 	if video.Codec == "hevc" {
@@ -38,10 +41,10 @@ func (s Scanner) ScanParameterSets(ctx context.Context, visit PacketVisitor) err
 	command.IsProbe = false
 	command.Arguments = append(command.Arguments,
 		"-map", "0:"+s.Description.FormatSelector(&video.Stream), "-c", "copy", "-bsf", "setts=ts=N", "-f", format, "pipe:1")
-	return s.Runner.Run(ctx, command, func(output io.Reader) error { return readPackets(output, visit) })
+	return s.Runner.Run(ctx, command, func(output io.Reader) error { return readPackets(output, visit, s.Orientations) })
 }
 
-func readFLVPackets(output io.Reader, visit PacketVisitor) error {
+func readFLVPackets(output io.Reader, visit PacketVisitor, orientations *OrientationScan) error {
 	var stream *inheritance.Stream
 	var configuration []byte
 	for reader := flv.NewReader(output); ; {
@@ -51,6 +54,7 @@ func readFLVPackets(output io.Reader, visit PacketVisitor) error {
 		} else if err != nil {
 			return err
 		}
+		orientations.addPicture(container.PacketFormat{Codec: "h264", LengthSize: h264.LengthSize}, packet.Data, packet.IsKeyframe)
 		if !bytes.Equal(configuration, reader.Configuration) {
 			configuration = reader.Configuration
 			next := inheritance.ParseStream("h264", configuration)
@@ -68,7 +72,7 @@ func readFLVPackets(output io.Reader, visit PacketVisitor) error {
 }
 
 // readHEVCPackets visits each slice together with the units before it. The first such packet configures the stream.
-func readHEVCPackets(output io.Reader, visit PacketVisitor) error {
+func readHEVCPackets(output io.Reader, visit PacketVisitor, orientations *OrientationScan) error {
 	stream, units := inheritance.NewByteStream("hevc"), bufio.NewScanner(output)
 	units.Buffer(make([]byte, 1<<20), container.MaxRangeBytes)
 	units.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
@@ -79,12 +83,18 @@ func readHEVCPackets(output io.Reader, visit PacketVisitor) error {
 		}
 		return 0, nil, nil
 	})
-	for pending := []byte{}; units.Scan(); {
+	for pending, otherUnits := []byte{}, []byte{}; units.Scan(); {
 		unit := units.Bytes()
 		unit = append([]byte(inheritance.StartCode), unit[:min(len(unit), container.PacketPrefixBytes)]...)
 		if own := stream.SummarizeByteStream(unit); own.HasOtherSets(nil) {
 			pending = append(pending, unit...)
-		} else if own.HasSlice() {
+		} else if !own.HasSlice() {
+			otherUnits = append(otherUnits[max(len(otherUnits)-maxSEIBytes, 0):], unit...)
+		} else {
+			if inheritance.StartsHEVCPicture(units.Bytes()) {
+				orientations.addPicture(container.PacketFormat{Codec: "hevc"}, append(otherUnits, unit...), own.IsKeyframe)
+				otherUnits = otherUnits[:0]
+			}
 			packet := stream.SummarizeByteStream(append(pending, unit...))
 			if pending = pending[:0]; stream.ConfiguredSets == nil {
 				stream.ConfiguredSets = packet.ListSets()

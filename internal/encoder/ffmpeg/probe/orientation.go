@@ -63,9 +63,17 @@ func TrackOrientation(
 	ctx context.Context, runner *process.Runner, command process.Command, video *media.Video, format container.PacketFormat,
 ) (*container.OrientationTracker, error) {
 	tracker := &container.OrientationTracker{Format: format, Default: video.Orientation, Inherited: video.InheritedOrientations}
-	command.Arguments = slices.Concat(
-		[]string{"-of", "json", "-show_data", "-show_entries", "packet=pts_time,dts_time,flags,data"}, command.Arguments)
-	err := runner.Run(ctx, command, func(output io.Reader) error {
+	command.Arguments = append([]string{"-show_data"}, command.Arguments...)
+	return tracker, scanPackets(ctx, runner, command, video, tracker.AddPacket)
+}
+
+// scanPackets calls visit for each packet of video that a command of ffprobe selects. The payload needs -show_data.
+func scanPackets(
+	ctx context.Context, runner *process.Runner, command process.Command, video *media.Video,
+	visit func(payload []byte, instant time.Duration, isKeyframe bool),
+) error {
+	command.Arguments = append([]string{"-of", "json", "-show_entries", "packet=pts_time,dts_time,flags,data"}, command.Arguments...)
+	return runner.Run(ctx, command, func(output io.Reader) error {
 		decoder, instant := json.NewDecoder(output), time.Duration(0)
 		token, err := decoder.Token()
 		for err == nil && token != json.Delim('[') {
@@ -78,14 +86,64 @@ func TrackOrientation(
 			} else if packet.PTS != nil {
 				instant = time.Duration(*packet.PTS)
 			}
-			tracker.AddPacket(packet.decodeHexDump(), instant, strings.HasPrefix(packet.Flags, "K"))
+			visit(packet.decodeHexDump(), instant, strings.HasPrefix(packet.Flags, "K"))
 		}
 		if _, readErr := io.Copy(io.Discard, output); readErr != nil || err == nil {
 			return readErr
 		}
 		return &process.ExitError{Log: "ffprobe has listed no packets"}
 	})
-	return tracker, err
+}
+
+// OrientationScan follows the display orientation messages in a copy of the video that has no timestamps.
+type OrientationScan struct {
+	// tracker has the ordinal of the latest keyframe in place of each timestamp, as a number of seconds.
+	tracker       container.OrientationTracker
+	keyframeCount int
+}
+
+// NewOrientationScan returns nil unless the video follows display orientation messages.
+func NewOrientationScan(video *media.Video) *OrientationScan {
+	if !video.FollowsOrientationMessages() {
+		return nil
+	}
+	return &OrientationScan{tracker: container.OrientationTracker{Default: video.Orientation}}
+}
+
+func (o *OrientationScan) addPicture(format container.PacketFormat, packet []byte, isKeyframe bool) {
+	if o == nil {
+		return
+	} else if isKeyframe {
+		o.keyframeCount++
+	}
+	o.tracker.Format = format
+	o.tracker.AddPacket(packet, time.Duration(o.keyframeCount-1)*time.Second, isKeyframe)
+}
+
+// FindInheritedOrientations returns media.Video.InheritedOrientations after ScanParameterSets has read every packet.
+// Only if that has an element does it read the source again, for the timestamps of the keyframes.
+func (s Scanner) FindInheritedOrientations(ctx context.Context) (media.OrientationTable, error) {
+	if s.Orientations == nil {
+		return nil, nil
+	}
+	table, video := s.Orientations.tracker.BuildInheritedTable(), s.Description.Video
+	if table == nil {
+		return nil, nil
+	}
+	var times []time.Duration
+	command := s.newStreamCommand(&video.Stream)
+	err := scanPackets(ctx, s.Runner, command, video, func(_ []byte, instant time.Duration, isKeyframe bool) {
+		if isKeyframe {
+			times = append(times, instant-video.DecoderDelay)
+		}
+	})
+	if err != nil || len(times) != s.Orientations.keyframeCount || !slices.IsSorted(times) {
+		return nil, err
+	}
+	for index := range table {
+		table[index].Time = times[table[index].Time/time.Second]
+	}
+	return table, nil
 }
 
 // SampleOrientation is TrackOrientation for the first packets after a seek to each of positions.

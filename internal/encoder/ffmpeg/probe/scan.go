@@ -48,6 +48,8 @@ type Scanner struct {
 	Runner      *process.Runner
 	Source      *io.SectionReader
 	Description *media.Description
+	// Orientations is optional.
+	Orientations *OrientationScan
 }
 
 func (s Scanner) isComplete() bool {

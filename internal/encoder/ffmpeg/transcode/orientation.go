@@ -57,7 +57,9 @@ func (j *Job) followOrientation(ctx context.Context, video *media.Video, in inpu
 	// Only an indexed input has HasFedOrientation, and a job of a full probe has no LadderVideo.
 	for _, gop := range tracker.ListOpenGOPs() {
 		isKnown := gop.Orientation == tracker.Inherited.FindOrientation(gop.Time, video.Orientation)
-		if !isKnown && in.HasFedOrientation != nil && j.LadderVideo != nil {
+		// The demuxer of another input can move the message of a keyframe to the next packet, which must have been read.
+		isComplete := in.HasFedOrientation != nil || gop.Time <= origin+computeSamplingTime(video, endFrame)
+		if !isKnown && isComplete && j.LadderVideo != nil {
 			return fmt.Errorf("%w: an open GOP inherits the orientation of an earlier message", encoder.ErrNeedsFullProbe)
 		}
 	}
