@@ -12,6 +12,12 @@ because the decoder withholds frames until the refresh is complete. For eight so
 
 **Cost.** None. The seeks take 0.18 and 1.1 s, and that in MP4 reads 1 MiB instead of 133.
 
-**Open.** A source of another encoder, or without that first packet, still has the symptom. No fix was tried: no such source was at hand to check that its recovery is exact.
+**Without those options,** the probe takes the period from a recovery point message that promises an exact match and precedes a P slice. It examines only
+packets that it reads anyway: those of the search for parameter sets in MP4 and Matroska, and the first 100 of MPEG-TS. In twelve x264 sources without
+the options (MP4 and MPEG-TS, whole and cut, with B-frames and slices), four segments each decoded to the same pixels as those of a sequential decode.
+No stream of another encoder was at hand, so for those the fix relies on the message. The conformance stream CI1_FT_B has none.
 
-**Tests.** `TestSeekInIntraRefreshReadsOnlyNearbyPackets`. `TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets` is expected to fail.
+**Open.** The symptom stays for a recovery point that is inexact or is not among those packets, and in other containers. A longer search would delay the probe of every title with long GOPs.
+
+**Tests.** `TestSeekInIntraRefreshReadsOnlyNearbyPackets`, `TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets`.
+`TestSeekInUnindexedIntraRefreshWithALongPeriodReadsOnlyNearbyPackets` is expected to fail.

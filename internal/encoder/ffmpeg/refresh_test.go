@@ -2,6 +2,9 @@ package ffmpeg
 
 import (
 	"bytes"
+	"fmt"
+	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,12 +28,61 @@ func TestSeekInIntraRefreshReadsOnlyNearbyPackets(t *testing.T) {
 	}
 }
 
+// generateUnnamedRefresh returns 80 s of H.264 with an intra refresh every period frames, which only its recovery points state.
+func generateUnnamedRefresh(t *testing.T, extension string, period int, options string) []byte {
+	data := generateFile(t, extension, "-f lavfi -i color=s=%dx2:d=8 -vf format=gray,"+
+		"geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',scale=160:96:flags=neighbor,setsar=1,format=yuv420p,loop=9:200,setpts=N/25/TB "+
+		"-c:v libx264 -preset veryfast -intra-refresh 1 -g %d -sc_threshold 0 -b:v 2M -maxrate 2M -bufsize 1M -nal-hrd cbr %s",
+		barCount, period, options)
+	require.Contains(t, string(data), "keyint=")
+	return bytes.Replace(data, []byte("keyint="), []byte("??????="), 1)
+}
+
+// measureSeek checks the frames of the segment at index, and returns the bytes that its encode reads.
+func (title *testTitle) measureSeek(t *testing.T, index int) (readBytes int64) {
+	title.file.readBytes.Store(0)
+	numbers := decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, uint32(index)))
+	require.Equal(t, listNumbers(index%4*50, index%4*50+50), numbers)
+	return title.file.readBytes.Load()
+}
+
 func TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets(t *testing.T) {
 	t.Parallel()
-	data := generateFile(t, "mp4", "-f lavfi -i testsrc2=s=160x96:d=40 -c:v libx264 -preset ultrafast -intra-refresh 1 -g 25")
-	title := probeTitle(t, bytes.Replace(data, []byte("intra_refresh=1"), []byte("intra_refresh=?"), 1))
-	title.file.readBytes.Store(0)
-	title.encodeWithInit(t, segment.Track360p, 2)
-	readBytes := title.file.readBytes.Load()
+	for _, source := range []struct {
+		extension, options string
+		period             int
+	}{{"mp4", "-bf 0", 25}, {"mkv", "-bf 3", 150}, {"ts", "-bf 0", 25}} {
+		t.Run(fmt.Sprint(source), func(t *testing.T) {
+			t.Parallel()
+			title := newTestTitle(t, generateUnnamedRefresh(t, source.extension, source.period, source.options))
+			title.file.sparseReader = io.NewSectionReader(bytes.NewReader(title.file.data), 0, title.file.Size())
+			probeWithCopies(t, title)
+			for _, index := range []int{21, 30} {
+				require.Less(t, title.measureSeek(t, index), title.file.Size()/2)
+			}
+		})
+	}
+}
+
+func TestSeekInUnindexedIntraRefreshWithALongPeriodReadsOnlyNearbyPackets(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateUnnamedRefresh(t, "ts", 150, "-bf 0"))
+	readBytes := title.measureSeek(t, 2)
 	expectSymptom(t, readBytes > title.file.Size(), "the seek reads %d bytes of a source of %d", readBytes, title.file.Size())
+}
+
+func TestRecordingThatStartsWithinAnIntraRefreshHasVideo(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"-bf 0 -g 25", "-bf 2 -g 25", "-bf 0 -g 60"} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			const refreshOptions = "-c:v libx264 -intra-refresh 1 -sc_threshold 0 "
+			data := signal{extension: "ts", options: refreshOptions + options + aacOptions}.generateSource(t)
+			title := probeTitle(t, data[len(data)/188/20*188:])
+			require.NotNil(t, title.Manifest.FindTrack(segment.Track360p))
+			numbers := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))
+			require.Less(t, numbers[0], 90)
+			require.Equal(t, listNumbers(numbers[0], 163), slices.Compact(numbers))
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -43,6 +44,8 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 	}
 	if report.Codec == "h264" {
 		if err := s.findX264Build(report); err != nil {
+			return err
+		} else if err := s.findIntraRefresh(report); err != nil {
 			return err
 		}
 	}
@@ -113,11 +116,28 @@ func (s Scanner) readContainerColors(ctx context.Context) error {
 	return nil
 }
 
-func (s Scanner) findX264Build(report *streamReport) error {
-	data, err := io.ReadAll(io.NewSectionReader(s.Source, report.packets[0].Position, x264NameSearchBytes))
+func (s Scanner) readPacketHead(packet entryReport) ([]byte, error) {
+	data, err := io.ReadAll(io.NewSectionReader(s.Source, packet.Position, x264NameSearchBytes))
 	if s.Description.Format == media.FormatMPEGTS {
 		data = mpeg.RemoveTransportHeaders(data)
 	}
+	return data, err
+}
+
+// findIntraRefresh examines the last of the first keyframes of a transport stream, which ffprobe has read.
+func (s Scanner) findIntraRefresh(report *streamReport) error {
+	for _, packet := range slices.Backward(report.packets) {
+		if s.Description.Format == media.FormatMPEGTS && strings.HasPrefix(packet.Flags, "K") {
+			head, err := s.readPacketHead(packet)
+			s.Description.Video.AdoptRecoveryFrameCount(container.InferPacketFormat(s.Description).CountRecoveryFrames(head))
+			return err
+		}
+	}
+	return nil
+}
+
+func (s Scanner) findX264Build(report *streamReport) error {
+	data, err := s.readPacketHead(report.packets[0])
 	if match := x264Name.FindSubmatch(data); match != nil {
 		build, _ := strconv.Atoi(string(match[1]))
 		if build < firstConformingX264Build || build < firstConforming444X264Build && strings.Contains(report.Profile, "4:4:4") {
@@ -125,9 +145,9 @@ func (s Scanner) findX264Build(report *streamReport) error {
 		}
 	}
 	if match := x264RefreshPeriod.FindSubmatch(data); match != nil {
-		const macroblockSize, maxBFrameCount = 16, 16
+		const macroblockSize = 16
 		period, _ := strconv.Atoi(string(match[1]))
-		s.Description.Video.RefreshFrameCount = min(period, report.Width/macroblockSize) + maxBFrameCount
+		s.Description.Video.AdoptRecoveryFrameCount(min(period, report.Width/macroblockSize))
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func Describe(ctx context.Context, runner *process.Runner, source *io.SectionRea
 		return nil, err
 	} else if isIncomplete {
 		arguments = exhaustiveAnalysisArguments
-	} else if lacksDecodeTimes(head) {
+	} else if lacksDecodeTimes(head) || lacksIntraFrame(head) {
 		arguments = []string{"-skip_frame", "default"}
 	}
 	if arguments != nil {
@@ -63,6 +63,16 @@ func lacksDecodeTimes(head *report) bool {
 	return slices.ContainsFunc(head.Streams, func(stream streamReport) bool {
 		stream.setEntries(head.Entries)
 		return stream.Codec == "h264" && len(stream.packets) > stream.ReorderDepth && stream.packets[stream.ReorderDepth].DTS == nil
+	})
+}
+
+// lacksIntraFrame reports whether skipped frames can have kept ffprobe from finding the size of any video, although H.264
+// has packets. The keyframes of a recording with periodic intra refresh are P-frames.
+func lacksIntraFrame(head *report) bool {
+	hasSize := func(stream streamReport) bool { return stream.Type == "video" && stream.Width > 0 }
+	return !slices.ContainsFunc(head.Streams, hasSize) && slices.ContainsFunc(head.Streams, func(stream streamReport) bool {
+		stream.setEntries(head.Entries)
+		return stream.Codec == "h264" && len(stream.packets) > 0
 	})
 }
 
