@@ -42,8 +42,15 @@ A held seek still misses P4 on a slow source, and in a container without an inde
   30 ms of latency, a cold seek to 90% of an ordinary MP4 with 2 s GOPs took 0.74-0.79 s instead of 0.18-0.20 s for 40 minutes, and 2.28-2.31 s instead of
   0.17-0.24 s for 2 h (two runs). A title of that length thus reaches the timeout, stays unproven, and leaves a single-core worker under 1 s for the encode.
 - Evidence at the target of the seek. In `inherited_pps_before_audit` its packets are the same bytes as those before the change.
-  Likewise, a change in a missing chunk need not alter a readable byte, so only a refusal of ordinary titles past every missing chunk excludes it.
-- A record from `seal` or `manifest`. Not built: plain titles and those of `onboard` pass through neither.
+- A refusal for a change in a missing chunk. `TestReadableBytesDoNotShowAChangeInAMissingChunk` replaces the sets of that source with filler of the same size.
+  The result decodes without an error to other frames, has no in-band set, and has the same bytes outside the chunk. So only a refusal of such ordinary titles past
+  every missing chunk excludes it.
+- A record from `seal`, `manifest` or `onboard`. It was measured, but not built.
+  - A full probe of 400 MB in memory read 455 MB in 0.09 s of CPU time for MP4, and 4.5 GB in 12 s for MPEG-TS (one run each). MP4 would thus be affordable.
+  - 97a6821 ignores an unknown member of a chunk manifest, judging by its code. A single age file has no manifest to hold one.
+  - None of the commands reads a title in a usable order. `seal` streams, and the index can come last. `manifest` verifies chunks one by one, and `onboard`
+    reads only their ends. Each would need a second read of the whole title, and ffprobe for most formats, which none needs now.
+  - Both scripts use plain files, which pass through no command, and a chunk that is missing later was read by none for an existing archive. No row would be removed.
 
 **Tests.** `TestPacketAuditFindsSetsBetweenKeyframes`, `TestOnlyAKeyframeWithoutSetsAfterInBandSetsNeedsAPacketAudit`,
 `TestProbeReadsTheKeyframeAtAChangeOfBitrate`, `TestKeyframeAfterAShortGOPIsTheFirstSpliceCandidate`, `TestProbeFindsAChangeAfterAMissingChunk`,

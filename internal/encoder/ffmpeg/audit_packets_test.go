@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -170,6 +173,28 @@ func TestSeekPastAChangeInAMissingChunk(t *testing.T) {
 		symptom = errors.New("segment 100 has wrong frames")
 	}
 	knownbug.Expect(t, symptom)
+}
+
+// Without that change, the source of TestSeekPastAChangeInAMissingChunk is valid, and has the same readable bytes.
+func TestReadableBytesDoNotShowAChangeInAMissingChunk(t *testing.T) {
+	t.Parallel()
+	splice := mediatest.Splice{Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: 120, Start: 60, End: 120, FillerBytes: 7 << 20}
+	changed := splice.Generate(t, "film.mp4")
+	unchanged, replacedCount := bytes.Clone(changed), 0
+	mediaData := unchanged[bytes.Index(unchanged, []byte("mdat"))+4 : bytes.LastIndex(unchanged, []byte("moov"))-4]
+	for unit := range h264.ListUnits(mediaData, h264.LengthSize) {
+		if unitType := avc.GetNaluType(unit[0]); unitType == avc.NALU_SPS || unitType == avc.NALU_PPS {
+			copy(unit, "\x0c"+strings.Repeat("\xff", len(unit)-2)+"\x80") // Filler data of the same size.
+			replacedCount++
+		}
+	}
+	require.Equal(t, 2, replacedCount)
+	gapStart, gapEnd := len(changed)/2-100<<10, len(changed)/2+100<<10
+	require.True(t, bytes.Equal(changed[:gapStart], unchanged[:gapStart]) && bytes.Equal(changed[gapEnd:], unchanged[gapEnd:]))
+	hashFrames := func(data []byte) []byte {
+		return runFFmpeg(t, nil, "-xerror -err_detect explode -i %s -f md5 -", writeTemporaryFile(t, "film.mp4", data))
+	}
+	require.NotEqual(t, hashFrames(changed), hashFrames(unchanged))
 }
 
 func TestUnchangedInBandSetsPlayPastAMissingChunk(t *testing.T) {
