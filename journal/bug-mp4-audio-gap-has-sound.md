@@ -10,4 +10,4 @@
 
 **Cost.** None for other titles. The bounds are exact to a packet, as those of the edits are. A track with over 4,096 edits is unchanged.
 
-**Test.** `TestAudioIsSilentBetweenItsEdits` (AAC, ALAC, PCM).
+**Tests.** `TestAudioIsSilentBetweenItsEdits` (AAC, ALAC, PCM), `TestAudioGapFollowsALeadingEmptyEdit`.

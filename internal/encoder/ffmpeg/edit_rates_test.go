@@ -47,6 +47,11 @@ func TestEditPlaysAtItsRate(t *testing.T) {
 				for index, number := range decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)) {
 					require.Equal(t, min(int(float64(index)*step), 162), number, "frame %d", index)
 				}
+				if options == mainOptions && rate < 1 {
+					segments, _ := title.buildOriginal(t)
+					pixels := runFFmpeg(t, slices.Concat(segments...), "-i - -vf fps=25,scale=1:1,format=gray -f rawvideo -")
+					require.InDelta(t, 163/rate, len(pixels), 2, "frames of the original at 25 fps")
+				}
 				samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 				require.NoError(t, sweepExpectation{}.checkSamples(samples))
 				require.NoError(t, title.reviewProbeOfRevision2(t))
@@ -151,6 +156,20 @@ func TestAudioIsSilentBetweenItsEdits(t *testing.T) {
 				title.editTitleData(t, func(data *titleData) { data.IsRetimed = false })
 				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 			})
+		}
+	}
+}
+
+func TestAudioGapFollowsALeadingEmptyEdit(t *testing.T) {
+	t.Parallel()
+	runs := []frameRun{{-1, 32}, {32, 32}, {-1, 32}, {96, 32}, {-1, 34}}
+	title := probeTitle(t, rewriteTrack(t, signal{extension: "mov"}.generateSource(t), 1, setEdits(runs)))
+	samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
+	const samplesPerFrame, marginSamples = 48000 / 25, 2048
+	for index, run := range runs {
+		passage := samples[index*32*samplesPerFrame+marginSamples : (index+1)*32*samplesPerFrame-marginSamples]
+		for window := range slices.Chunk(passage, len(passage)/32) {
+			require.Equal(t, run.start >= 0, slices.Max(window) > 0.01, "edit %d", index)
 		}
 	}
 }
