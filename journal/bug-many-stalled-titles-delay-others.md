@@ -10,6 +10,7 @@
 - **Fix,** of cause 2 in part: the last quarter of each semaphore is for keys that hold nothing. With six paused viewers and chunks of 8 MiB,
   two runs of 30 seeks then had no wait over 1.3 s.
 - **Cost:** with 3 s for each read, 10 viewers on two slots played 144 and 149 segments in 75 s. Without the reserve, they played 153 to 222 in eight runs.
+  For slices, the reserve is [therefore additional memory](bug-reserve-slows-slow-sources.md).
 - **Failed attempts:**
   - A `minEvictionTime` of 1 s shortened a delay only from 8 s to 6 s.
   - f2d179d ranked stalled segments as look-ahead work, with a backoff, and let must work evict them. A tester (a model) found that viewers then waited

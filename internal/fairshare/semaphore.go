@@ -19,8 +19,10 @@ const reserveDivisor = 4
 type Semaphore[Key comparable] struct {
 	mutex                      sync.Mutex
 	freeWeight, reservedWeight int64
-	heldWeights                map[Key]int64
-	waiters                    list.List
+	// extraWeight is the part of the total that exceeds the capacity.
+	extraWeight int64
+	heldWeights map[Key]int64
+	waiters     list.List
 }
 
 type waiter[Key comparable] struct {
@@ -32,6 +34,14 @@ type waiter[Key comparable] struct {
 // NewSemaphore returns a semaphore whose holders have a total weight of at most capacity.
 func NewSemaphore[Key comparable](capacity int64) *Semaphore[Key] {
 	return &Semaphore[Key]{freeWeight: capacity, reservedWeight: capacity / reserveDivisor, heldWeights: map[Key]int64{}}
+}
+
+// NewSemaphoreWithExtraReserve is NewSemaphore with the reserve in addition to capacity, so that it costs no throughput.
+func NewSemaphoreWithExtraReserve[Key comparable](capacity int64) *Semaphore[Key] {
+	semaphore := NewSemaphore[Key](capacity)
+	semaphore.extraWeight = semaphore.reservedWeight
+	semaphore.freeWeight += semaphore.extraWeight
+	return semaphore
 }
 
 // Acquire waits until key holds weight, which must not exceed the capacity. It holds nothing if ctx ends first.
@@ -82,7 +92,7 @@ func (s *Semaphore[Key]) admitWaitersLocked() {
 	for element := s.waiters.Front(); element != nil; {
 		current, next := element.Value.(*waiter[Key]), element.Next()
 		heldWeight, remainingWeight := s.heldWeights[current.key], s.freeWeight-current.weight
-		if heldWeight == 0 || heldWeight <= maxShareRatio*remainingWeight && remainingWeight >= s.reservedWeight {
+		if heldWeight == 0 || heldWeight <= maxShareRatio*(remainingWeight-s.extraWeight) && remainingWeight >= s.reservedWeight {
 			if current.weight > s.freeWeight {
 				return
 			}

@@ -11,10 +11,18 @@ import (
 )
 
 func TestKeysThatNeverReleaseLeaveCapacityToOthers(t *testing.T) {
+	checkHeldCounts(t, NewSemaphore[int](32), []int32{21, 24, 25, 26, 27, 28, 29, 30, 31})
+}
+
+func TestExtraReserveLeavesTheCapacityToBusyKeys(t *testing.T) {
+	checkHeldCounts(t, NewSemaphoreWithExtraReserve[int](32), []int32{21, 28, 31, 32, 33, 34, 35, 36, 37, 38, 39})
+}
+
+// checkHeldCounts compares the total held weight after each further key has taken all that it may.
+func checkHeldCounts(t *testing.T, semaphore *Semaphore[int], expectedCounts []int32) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore := NewSemaphore[int](32)
 		var heldCount atomic.Int32
-		for key, expectedCount := range []int32{21, 24, 25, 26, 27, 28, 29, 30, 31} {
+		for key, expectedCount := range expectedCounts {
 			for range 100 {
 				go func() {
 					if semaphore.Acquire(t.Context(), key, 1) == nil {

@@ -61,7 +61,7 @@ func NewSliceHolder(store objectstore.Store, peers Peers, identities []Identity,
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
 		manifests: newManifestCache(), peers: peers, IsBusy: func() bool { return false },
-		loadingBytes: fairshare.NewSemaphore[string](max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
+		loadingBytes: fairshare.NewSemaphoreWithExtraReserve[string](max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(cap(cached.buffer)) },
 		func(_ SliceID, evicted *cachedSlice) { bufferpool.Put(evicted.buffer) })

@@ -30,12 +30,24 @@ func (s partlyHungStore) ReadRange(ctx context.Context, object objectstore.Objec
 	return ctx.Err()
 }
 
+// memorySliceCount is the number of slices that fit into SliceHolder.loadingBytes, without its reserve.
+const memorySliceCount = 4
+
+func TestReserveRemainsBesideAFullSetOfSliceReads(t *testing.T) {
+	require.NoError(t, readBesideHungTitles(t, memorySliceCount, time.Minute))
+}
+
 func TestHungReadsThatHoldAllMemoryDelayNoOtherTitle(t *testing.T) {
+	knownbug.Expect(t, readBesideHungTitles(t, memorySliceCount+1, 3*time.Second))
+}
+
+// readBesideHungTitles fails if the read of an intact title exceeds timeout, while one slice of each hung title is loading.
+func readBesideHungTitles(t *testing.T, hungTitleCount int, timeout time.Duration) error {
 	parsed, err := parseManifest([]byte(gcmManifest))
 	require.NoError(t, err)
-	const hungTitleCount, sliceBytes = 4, 16 << 20
+	const sliceBytes = 16 << 20
 	store := partlyHungStore{createStore(t), make(chan struct{})}
-	holder := NewSliceHolder(store, nil, nil, 4*hungTitleCount*sliceBytes)
+	holder := NewSliceHolder(store, nil, nil, 4*memorySliceCount*sliceBytes)
 	for index := range hungTitleCount {
 		hung := *parsed.Chunks[0]
 		hung.Name, hung.Size = fmt.Sprintf("hung%d/0", index), sliceBytes
@@ -54,8 +66,8 @@ func TestHungReadsThatHoldAllMemoryDelayNoOtherTitle(t *testing.T) {
 	select {
 	case err := <-result:
 		require.NoError(t, err)
-		knownbug.Expect(t, nil)
-	case <-time.After(3 * time.Second):
-		knownbug.Expect(t, errors.New("the read of an intact title waits for the hung reads"))
+		return nil
+	case <-time.After(timeout):
+		return errors.New("the read of an intact title waits for the hung reads")
 	}
 }
