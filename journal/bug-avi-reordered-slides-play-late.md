@@ -17,6 +17,19 @@ timestamp, and keep the distance of the first. The review compares the delay.
 
 **Test.** `TestReorderedAVISlidesKeepTheirTimes`.
 
-**Open.** A tester (a model) of this fix found that MPEG-4 slides in ASF still play one slide late, and that the last slides of H.264 in AVI can be 6 s early.
-9e49452 has the same output. Probably `adoptSlideDelay` does not match these files. That was not traced, and no further fix was attempted.
-`TestReorderedSlidesWithoutPresentationTimesKeepTheirTimes` is expected to fail.
+## ASF, and H.264 in AVI with audio
+
+**Found by** a tester (a model) of that fix, and the third row by a developer (a model).
+
+| Source | Symptom | Cause | Fix |
+|---|---|---|---|
+| MPEG-1, 2 or 4 in ASF | Both streams started one slide late, and the last slide was lost or early | The probe took the delay only from H.264 | `adoptSlideDelay` covers these codecs |
+| H.264 in AVI | The last two slides were 3 and 6 s early | The lookahead of x264 exceeds the muxer's interleave limit, so audio is written first, and the negative DTS are not shifted | `detectUnshiftedSlides` recognises the consecutive first chunks |
+| H.264 in ASF | The audio was 6 s later than its slides | The muxer shifts all streams, but the probe subtracted the delay only from the video | `alignASFAudio` subtracts a delay of 200 ms or more from audio that starts that much later |
+
+The review compares the delays. Sources at 25 fps keep their output, including an audio delay of 80 ms with H.264 in ASF.
+
+**Test.** `TestReorderedSlidesWithoutPresentationTimesKeepTheirTimes` checks every frame, and the first 6 s of the audio.
+
+**Open: no fix is possible.** Each packet has the time of an earlier frame, so the times of the last `ReorderDepth` frames are not stored. They get the distance
+of the first slides, or of one frame. `TestLastReorderedSlideKeepsAnIrregularTime` generates the same bytes from two times of the last slide, and is expected to fail.

@@ -113,19 +113,3 @@ func TestLongCaptionOfALargePaddedTrackIsInAllItsSegments(t *testing.T) {
 	title := probeTitle(t, generateLongCaption(t, true, "-s 640x400 -c:v rawvideo -pix_fmt uyvy422"))
 	expectSymptom(t, !strings.Contains(title.encodeCues(t, 74), "OO"), "segment 74 lacks the caption")
 }
-
-func TestReorderedSlidesWithoutPresentationTimesKeepTheirTimes(t *testing.T) {
-	t.Parallel()
-	for extension, codec := range map[string]string{
-		"asf": "mpeg4 -sc_threshold 1000000000 -bf 2", "avi": "libx264 -preset veryfast -sc_threshold 0 -b_strategy 0 -bf 3",
-	} {
-		t.Run(extension, func(t *testing.T) {
-			t.Parallel()
-			title := probeTitle(t, generateFile(t, extension, "-f lavfi -i color=s=%dx2:d=20 -f lavfi -i sine=r=48000:d=20 "+
-				"-vf format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',select='not(mod(n,77))',"+
-				"scale=160:96:flags=neighbor,setsar=1,format=yuv420p -fps_mode vfr -g 50 -c:a pcm_s16le -c:v %s", barCount, codec))
-			number := decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, 7))[0]
-			expectSymptom(t, number != 308, "segment 7 starts with frame %d, expected 308", number)
-		})
-	}
-}

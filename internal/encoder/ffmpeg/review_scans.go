@@ -19,7 +19,8 @@ func (r *review) checkProvisionalProbe(context.Context) error {
 	if r.storedManifest.IsProvisional && (data.Passages != nil || data.Patches != nil ||
 		slices.ContainsFunc(data.Description.ListMediaStreams(), hasNewStreamField) ||
 		slices.ContainsFunc(data.Description.Audio, hasNewAudioField) ||
-		video != nil && (video.HasLaterSize || video.SlideDuration > 0 || video.OrientationSource == media.OrientationFromMessage)) {
+		video != nil && (video.HasLaterSize || video.SlideDuration > 0 || video.FlushedFrameDuration > 0 ||
+			video.OrientationSource == media.OrientationFromMessage)) {
 		return newDefect("workers of an earlier release may have encoded segments without a part of the probe")
 	}
 	return nil
@@ -68,6 +69,8 @@ func (r *review) compareStreamBounds(context.Context) error {
 		switch stored := storedStreams[offset]; {
 		case stream.IsCut && !stored.IsCut:
 			return newDefect("packets of stream %d that its edit list hides were played", stream.Index)
+		case stream.DecoderDelay != stored.DecoderDelay:
+			return newDefect("stream %d had a delay of %s, expected %s", stream.Index, stored.DecoderDelay, stream.DecoderDelay)
 		case stream.HasUnreliableSeeks && !stored.HasUnreliableSeeks && !slices.Contains(seekableCodecs, stream.Codec):
 			return newDefect("seeks in stream %d landed at other times, or lost the palette", stream.Index)
 		case r.current.data.Description.Format == media.FormatMP4 && min(stream.End, titleEnd) > stored.End+maxDurationChange:

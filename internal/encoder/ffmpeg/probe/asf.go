@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,5 +19,22 @@ func alignASFVideo(description *media.Description) {
 	video.Start, video.DecoderDelay = video.Start-media.GStreamerVideoOffset, media.GStreamerVideoOffset
 	for _, audio := range description.Audio {
 		audio.HasUnreliableSeeks = true // All audio precedes the video in the file, and ffmpeg seeks by the video.
+	}
+}
+
+// alignASFAudio subtracts the decoder delay of slow video from audio that starts that much later.
+// ASF has no negative timestamps, so a muxer shifts all streams until the first DTS of the video is 0.
+func alignASFAudio(description *media.Description) {
+	// minDelay exceeds the decoder delay at ordinary frame rates, and maxStartDistance the priming of an audio encoder.
+	const minDelay, maxStartDistance = 200 * time.Millisecond, 100 * time.Millisecond
+	video := description.Video
+	if description.Format != formatASF || video == nil || video.DecoderDelay < minDelay || video.HasGStreamerOffset() {
+		return
+	}
+	for _, audio := range description.Audio {
+		if (audio.Start - video.Start - video.DecoderDelay).Abs() < maxStartDistance {
+			audio.Start, audio.DecoderDelay = audio.Start-video.DecoderDelay, video.DecoderDelay
+			audio.FramePhase -= int64(math.Round(audio.DecoderDelay.Seconds()*float64(audio.SampleRate))) % max(audio.FrameStep, 1)
+		}
 	}
 }

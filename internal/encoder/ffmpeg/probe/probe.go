@@ -124,6 +124,7 @@ func describeHead(
 		return nil, problem.Errorf(problem.UnsupportedMedia, "the source has no decodable video or audio stream")
 	}
 	alignASFVideo(description)
+	alignASFAudio(description)
 	if err := correctCutOgg(source, description); err != nil {
 		return nil, err
 	}
@@ -140,7 +141,8 @@ func describeHead(
 func needsMorePackets(stream *streamReport, format string) bool {
 	switch stream.Type {
 	case "video":
-		return len(stream.frames) == 0 || (format == "avi" || format == formatASF) && len(stream.packets) <= 2*stream.ReorderDepth
+		return len(stream.frames) == 0 || (format == "avi" || format == formatASF) && len(stream.packets) <= 2*stream.ReorderDepth ||
+			format == "avi" && stream.Codec == "h264" && stream.ReorderDepth > 0 && len(stream.packets) < stream.ReorderDepth+3
 	case "audio":
 		return len(stream.frames) < minGridFrameCount
 	default:

@@ -53,6 +53,9 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 			continue
 		}
 		for _, audio := range description.Audio {
+			if _, isMeasured := ends[audio.Index]; isMeasured {
+				audio.End -= audio.DecoderDelay
+			}
 			audio.End += audio.ComputeDrift(audio.End)
 		}
 		// These demuxers stop at damage, or count no frames for it.

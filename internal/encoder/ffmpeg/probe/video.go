@@ -52,6 +52,11 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 			video.DecoderDelay = convertSeconds(float64(video.ReorderDepth) / rate) // SourceFrameDuration is that of the output.
 		}
 		adoptSlideDelay(report, video)
+		if format == "avi" {
+			detectUnshiftedSlides(report, video)
+		}
+	} else if format == formatASF && slices.Contains([]string{"mpeg4", "mpeg2video", "mpeg1video"}, video.Codec) {
+		adoptSlideDelay(report, video)
 	}
 	describeOrientation(report, video)
 	return video
@@ -68,6 +73,21 @@ func adoptSlideDelay(report *streamReport, video *media.Video) {
 	if delay := report.convertTimestamp(ticks); max(ticks-nextTicks, nextTicks-ticks) <= 1 &&
 		delay > time.Duration(2*depth)*video.SourceFrameDuration+media.TimestampPrecision {
 		video.DecoderDelay, video.FlushedFrameDuration = delay, delay/time.Duration(depth)
+	}
+}
+
+// detectUnshiftedSlides handles slides whose negative DTS the AVI muxer has kept, because it had already written audio.
+// The first ReorderDepth+1 packets then fill consecutive chunks, and each later one has the time of the frame that it flushes.
+func detectUnshiftedSlides(report *streamReport, video *media.Video) {
+	depth, packets := video.ReorderDepth, report.packets
+	if depth == 0 || len(packets) < depth+3 ||
+		slices.ContainsFunc(packets[:depth+3], func(packet entryReport) bool { return packet.DTS == nil }) {
+		return
+	}
+	ticks, nextTicks := *packets[depth+1].DTS-*packets[0].DTS, *packets[depth+2].DTS-*packets[depth+1].DTS
+	if distance := report.convertTimestamp(ticks); *packets[depth].DTS-*packets[0].DTS == int64(depth) &&
+		max(ticks-nextTicks, nextTicks-ticks) <= 1 && distance > time.Duration(2*depth+2)*video.SourceFrameDuration {
+		video.DecoderDelay, video.FlushedFrameDuration = 0, distance
 	}
 }
 
