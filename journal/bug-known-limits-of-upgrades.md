@@ -19,7 +19,7 @@ default playlist, and a new version would discard it. Either way, nearly every t
 The same edit after the title's first play with the current program gave a new version.
 
 **Cause.** 3212737 recorded nothing about the bytes that it read, so only the change time hints at an edit. It also follows each `chmod` and each copy of the archive,
-so acting on it would discard right titles. A comparison of decoded pictures was not attempted.
+so acting on it would discard right titles. [The review now compares decoded frames](bug-edit-before-upgrade.md), which finds some of these edits.
 
 **Test.** `TestEditBeforeAnUpgradeSupersedesSegmentsWithoutDigests` is expected to fail.
 

@@ -58,6 +58,8 @@ type Job struct {
 	Title    segment.TitleRef
 	Manifest *segment.Manifest
 	File     source.File
+	// MayHaveEditedSource tells Reviewer.ReviewSegment that no digest links the stored object to the content of File.
+	MayHaveEditedSource bool
 	// LoadIndexPage returns an element of Probe.IndexPages. The result is read-only.
 	LoadIndexPage func(ctx context.Context, page uint32) ([]byte, error)
 	Track         segment.Track

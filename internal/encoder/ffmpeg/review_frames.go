@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,6 +20,8 @@ const (
 	// Two encodes of one picture differ by less than maxCellDifference in the mean luma of each square of cellPixels.
 	cellPixels, maxCellDifference = 8, 32
 	maxCellBytes                  = 16 << 20
+	// At the limit of its bit rate, an encode differs from another by up to maxNoiseRatio times as much as two others do.
+	maxNoiseRatio = 3
 )
 
 // checkHeldFrame finds a video segment that ends on a still picture which the source does not show there.
@@ -37,16 +40,81 @@ func (r *segmentReview) checkHeldFrame(ctx context.Context) error {
 			return err
 		}
 		actual, err := r.decodeLastFrame(ctx, r.stored)
-		isSimilar := func(a, b byte) bool { return max(a, b)-min(a, b) < maxCellDifference }
-		if err == nil && !slices.EqualFunc(expected, actual, isSimilar) {
+		if err == nil && measureCellDifference(expected, actual) >= maxCellDifference {
 			return r.newDefect("holds another frame than the source shows")
 		}
 		return err
 	}))
 }
 
-// decodeLastFrame returns the mean luma of each cell of the last frame of a segment of the job's track.
+// checkEditedFrames finds a frame of a video segment that the source does not show there.
+func (r *segmentReview) checkEditedFrames(ctx context.Context) error {
+	stored, err := r.decodeFrames(ctx, r.stored)
+	if err != nil {
+		return err
+	}
+	rebuilt, err := r.rebuildFrames(ctx, false)
+	if err != nil || measureFrameDifference(stored, rebuilt, 1) < maxCellDifference {
+		return err
+	}
+	// A second encode with other settings shows how much of the difference is compression noise.
+	reference, err := r.rebuildFrames(ctx, true)
+	if err != nil {
+		return err
+	}
+	noise := measureFrameDifference(rebuilt, reference, 0)
+	if measureFrameDifference(stored, reference, 1) >= max(maxCellDifference, maxNoiseRatio*noise) {
+		return r.newDefect("has a frame that the source does not show, which can have been edited")
+	}
+	return nil
+}
+
+// rebuildFrames returns decodeFrames of a new encode of the segment, with Config.PrefersQuality set to prefersQuality.
+func (r *segmentReview) rebuildFrames(ctx context.Context, prefersQuality bool) (frames [][]byte, _ error) {
+	rebuilder := *r.encoder
+	rebuilder.prefersQuality = prefersQuality
+	err := rebuilder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) (err error) {
+		frames, err = r.decodeFrames(ctx, rebuilt)
+		return err
+	})
+	return frames, err
+}
+
+// measureFrameDifference returns the largest difference of a frame of actual from the
+// most similar one of expected whose index differs by at most maxShift.
+func measureFrameDifference(actual, expected [][]byte, maxShift int) (largest int) {
+	for index := range min(len(actual), len(expected)) {
+		smallest := math.MaxInt
+		for _, candidate := range expected[max(index-maxShift, 0):min(index+maxShift+1, len(expected))] {
+			smallest = min(smallest, measureCellDifference(actual[index], candidate))
+		}
+		largest = max(largest, smallest)
+	}
+	return largest
+}
+
+// measureCellDifference returns the largest difference in luma between the cells of two frames.
+func measureCellDifference(first, second []byte) (largest int) {
+	if len(first) != len(second) {
+		return math.MaxUint8
+	}
+	for index, luma := range first {
+		largest = max(largest, int(max(luma, second[index])-min(luma, second[index])))
+	}
+	return largest
+}
+
+// decodeLastFrame returns the last result of decodeFrames, or nil.
 func (r *segmentReview) decodeLastFrame(ctx context.Context, data []byte) ([]byte, error) {
+	frames, err := r.decodeFrames(ctx, data)
+	if len(frames) == 0 {
+		return nil, err
+	}
+	return frames[len(frames)-1], err
+}
+
+// decodeFrames returns the mean luma of each cell of each frame of a segment of the job's track.
+func (r *segmentReview) decodeFrames(ctx context.Context, data []byte) ([][]byte, error) {
 	track := r.job.Manifest.FindTrack(r.job.Track)
 	width, height := max(track.Width/cellPixels, 1), max(track.Height/cellPixels, 1)
 	command := input.NewPipedCommand(func(stdin io.Writer) error {
@@ -56,5 +124,5 @@ func (r *segmentReview) decodeLastFrame(ctx context.Context, data []byte) ([]byt
 	command.Arguments = slices.Concat([]string{"-threads", "1"}, command.Arguments, strings.Fields(fmt.Sprintf(
 		"-vf scale=%d:%d:flags=area,format=gray -fps_mode passthrough -f rawvideo pipe:1", width, height)))
 	cells, err := r.encoder.runner.ReadOutput(ctx, command, maxCellBytes)
-	return cells[max(len(cells)-width*height, 0):], err
+	return slices.Collect(slices.Chunk(cells, width*height)), err
 }

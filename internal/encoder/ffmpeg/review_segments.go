@@ -56,7 +56,9 @@ func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []b
 	case job.Track.IsCopied():
 		err = r.checkCopy(ctx)
 	case job.Track.Kind() == segment.KindVideo:
-		err = r.checkHeldFrame(ctx)
+		if err = r.checkHeldFrame(ctx); err == nil && job.MayHaveEditedSource {
+			err = ignoreDamage(r.checkEditedFrames(ctx))
+		}
 	default:
 		err = r.checkAudio(ctx)
 	}

@@ -127,6 +127,7 @@ func (e *Executor) reviewStoredSegments(
 			err = reviewer.ReviewSegment(ctx, encoder.Job{
 				Title: task.Title, Manifest: current, File: task.getEncoderFile(), LoadIndexPage: loadPage,
 				Track: key.Track, Segments: segment.Range{Start: key.Index, End: key.Index + 1}, Threads: 1,
+				MayHaveEditedSource: task.file.IsStamped() && len(entry.Provenance) == 0,
 			}, object.Data, stored.GetProbeRevision())
 			if problem.GetCode(err) == problem.SourceDamaged {
 				damage.CompareAndSwap(nil, &err)

@@ -128,3 +128,51 @@ func TestProbeBesideOlderWorkersAwaitsAReviewAfterTheirUpgrade(t *testing.T) {
 	task.Segments = segment.Range{Start: segment.ProbeRevision, End: segment.ProbeRevision + 1}
 	require.Equal(t, problem.Busy, problem.GetCode(executor.Execute(t.Context(), task)))
 }
+
+// editReviewer rejects the segments whose source may have been edited.
+type editReviewer struct{ encoder.Reviewer }
+
+func (editReviewer) ReviewSegment(_ context.Context, job encoder.Job, _ []byte, _ int) error {
+	if job.MayHaveEditedSource {
+		return segment.ErrSuperseded
+	}
+	return nil
+}
+
+type provenanceStore struct {
+	packedStore
+	provenance []byte
+}
+
+func (provenanceStore) GetEpoch() uint64 { return 0 }
+
+func (s provenanceStore) ListCompleteEntries(context.Context, string, segment.TitleVersion) ([]model.Entry, error) {
+	return []model.Entry{{Key: packedKey, Size: 1 << 20, Provenance: s.provenance}}, nil
+}
+
+// unreadableStampedFile ends the check that provenance.Guard starts for it.
+type unreadableStampedFile struct{ source.StampedFile }
+
+func (unreadableStampedFile) Size() int64            { return 1 }
+func (unreadableStampedFile) GetStamp() source.Stamp { return source.Stamp{Inode: 1} }
+func (unreadableStampedFile) ReadUncached(context.Context, []byte, int64) (int, error) {
+	return 0, errMissingChunk
+}
+
+func TestReviewMarksEntriesOfAPlainFileWithoutADigest(t *testing.T) {
+	manifest := &segment.Manifest{Original: segment.Original{Tracks: []segment.TrackInfo{{Track: segment.TrackOriginal}}}}
+	for name, test := range map[string]struct {
+		file       source.File
+		provenance []byte
+		expected   error
+	}{
+		"no digest": {unreadableStampedFile{}, nil, segment.ErrSuperseded},
+		"digest":    {unreadableStampedFile{}, []byte{1}, nil},
+		"no stamp":  {largeFile{}, nil, nil},
+	} {
+		executor := New(Config{Store: provenanceStore{provenance: test.provenance}})
+		task := Task{Title: testTitle, file: executor.guard.TrackFile(testTitle, test.file)}
+		require.ErrorIs(t, executor.reviewStoredSegments(t.Context(), task, editReviewer{}, manifest, manifest, nil), test.expected, name)
+		executor.Close()
+	}
+}
