@@ -10,7 +10,10 @@ At first it superseded each such title, and a tester (a model) showed one whose 
 
 **Cost.** A track that repeats its mode reads no other bytes. Otherwise a job reads the caption samples of up to 64 MiB more, and those before the first mode command.
 
-**Open.** A change of the mode that is sent once is lost beyond those limits. Without them, each job would read a sample from every chunk before it.
+**Second fix.** A search that reaches those limits starts [the audit of the track](bug-long-caption-missing.md). If distant text inherits another mode than the first,
+the title gets a new version, whose full probe stores those changes.
+
+**Open.** The mode is wrong until the audit ends. A change that lies in a missing chunk, or within the limits but before one, is still lost.
 `TestCaptionsKeepADistantChangeOfTheirMode` is expected to fail.
 
-**Test.** `TestRollUpCaptionsWithOneModeCommandKeepTheirRows`.
+**Test.** `TestRollUpCaptionsWithOneModeCommandKeepTheirRows`, `TestAuditFindsADistantChangeOfTheCaptionMode`.

@@ -13,6 +13,9 @@ of a cancelled job.
 **Undone** for a track without that tag that ends over a minute early. An independent tester (a model) showed that a seek then read 610 of 675 MB, and failed at a distant missing chunk.
 Ordinary muxers write such files, and none is known to write displaced audio, so that track keeps the limit.
 
+**Second fix.** A job that ends its search on that assumption starts the audit, which reads all blocks. If one lies 60 s from the other tracks, the title gets a new
+version, whose full probe lifts the limit. The audio is silent until then. Such a source is read once in the background, at a cost that was not measured.
+
 **Cost.** Each worker reads a true gap once. Cold audio segments of 375 MB, in an S3 mock with 20 ms of latency (one run):
 
 | Source | Before | After |
@@ -25,5 +28,8 @@ Ordinary muxers write such files, and none is known to write displaced audio, so
 
 With continuous audio, a missing chunk or a flipped bit gave the same statuses as before.
 
-**Tests.** `TestDisplacedMatroskaAudioIsNotSilent`, `TestMatroskaAudioGapIsReadOnce`, `TestShortMatroskaAudioNeedsNoFullRead`, `TestShortMatroskaAudioWithoutATagNeedsNoFullRead`.
+**No fix is possible** for the last row without a risk of wrong silence. The missing chunk can hold displaced blocks of any time in the gap, and the other chunks are the same either way.
+Only the probe could record the gap beforehand, and it would have to read every Matroska source whole to find one.
+
+**Tests.** `TestAuditFindsDisplacedShortMatroskaAudioWithoutATag`, `TestAuditPassesShortMatroskaAudioWithoutATag`, `TestDisplacedMatroskaAudioIsNotSilent`, `TestMatroskaAudioGapIsReadOnce`, `TestShortMatroskaAudioNeedsNoFullRead`, `TestShortMatroskaAudioWithoutATagNeedsNoFullRead`.
 `TestMatroskaAudioGapPlaysAroundAMissingChunk` and `TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent` are expected to fail.

@@ -12,6 +12,6 @@ Before the first output frame, that line counts only for I- and P-frames from an
 So the first frames of a seek without an index, as in FLV or AVI, still depend on the flag. That case was not tested.
 
 **Cost.** Without an index, threads decode past the end of a job. In FLV, the segment before a damaged frame is now refused too if that is 4 frames after its end with 4 threads, or 10 with 8.
-At a distance of 0 it was refused before. MP4 is unaffected.
+At a distance of 0 it was refused before. MP4 is unaffected. [A retry with one thread](bug-flv-refuses-segment-before-damage.md) has since removed that cost.
 
 **Test.** `TestThreadedDecodeReportsAConcealedKeyframe`.

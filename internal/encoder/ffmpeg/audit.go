@@ -36,6 +36,16 @@ func (d *titleData) startAudit(job encoder.Job) {
 	}
 }
 
+// requestAudit follows a search that has ended on an assumption, which an audit checks.
+func (r *titleReader) requestAudit() {
+	if r.audit != nil {
+		r.audit.StartAudit()
+	}
+}
+
+// ignoreProgress is the reportProgress of a scan within a probe.
+func ignoreProgress() error { return nil }
+
 // Audit implements encoder.Auditor.
 func (e *Encoder) Audit(ctx context.Context, job encoder.Job, reportProgress func(auditedUntil time.Duration) error) error {
 	ctx = process.MarkConfidential(source.MarkSingleUse(ctx), job.File.IsEncrypted())
@@ -66,7 +76,27 @@ func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProg
 			return err
 		}
 	}
-	return auditLongCues(ctx, job, data, reportProgress)
+	if err := auditLongCues(ctx, job, data, reportProgress); err != nil {
+		return err
+	}
+	return e.auditSearchLimits(ctx, job, data, func() error { return reportProgress(job.Manifest.Duration) })
+}
+
+// auditSearchLimits checks the assumptions after which jobs call requestAudit. It follows the audit of the video.
+func (e *Encoder) auditSearchLimits(ctx context.Context, job encoder.Job, data titleData, reportProgress func() error) error {
+	for _, current := range data.Passages {
+		if err := e.auditSearchLimits(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
+			return err
+		}
+	}
+	if data.MP4 == nil && data.Matroska == nil {
+		return nil
+	}
+	reader := newTitleReader(ctx, job, data, e.logger)
+	if err := reader.auditDisplacedAudio(reportProgress); err != nil {
+		return err
+	}
+	return reader.auditCaptions(cmp.Or(job.File.NewSparseReader(ctx), reader.source), reportProgress)
 }
 
 // sparseFile reads through a result of source.File.NewSparseReader.

@@ -98,6 +98,11 @@ func (r *titleReader) listCaptionSamples(stream *media.Stream) (*container.Excer
 	})
 }
 
+// exceedsCaptionSearch reports whether a search that starts at one of two indexes of samples ends before the other.
+func exceedsCaptionSearch(samples []container.Sample, earlier, later int) bool {
+	return later-earlier >= maxCaptionContextSamples && samples[later].Offset-samples[earlier].Offset > maxCaptionContextBytes
+}
+
 // searchCaptionPairs calls isComplete with the pairs of each sample of track from index first on, other than padding, until
 // that returns true. direction is -1 for earlier samples and reversed pairs, and 1 for later ones.
 func (r *titleReader) searchCaptionPairs(
@@ -105,8 +110,8 @@ func (r *titleReader) searchCaptionPairs(
 ) (hasReachedLimit bool, _ error) {
 	samples, reader := track.Samples, container.NewReader(r.source)
 	for index := first; index >= 0 && index < len(samples); index += direction {
-		if (index-first)*direction >= maxCaptionContextSamples &&
-			(samples[index].Offset-samples[first].Offset)*int64(direction) > maxCaptionContextBytes {
+		if exceedsCaptionSearch(samples, min(first, index), max(first, index)) {
+			r.requestAudit()
 			return true, nil
 		}
 		reader.PlanReads(samples[index])
@@ -146,8 +151,8 @@ func (r *titleReader) findCaptionContextBound(
 }
 
 // findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits of a search, or
-// beyond a missing chunk, it returns the first one of track.
-func (r *titleReader) findCaptionMode(track *container.Excerpt, instant time.Duration) (mode uint16, _ error) {
+// beyond a missing chunk, it returns the latest one in distant, or else the first one of track.
+func (r *titleReader) findCaptionMode(track *container.Excerpt, distant distantCaptions, instant time.Duration) (mode uint16, _ error) {
 	hasMode := func(_ time.Duration, pairs []uint16) bool {
 		if index := slices.IndexFunc(pairs, isCaptionMode); index >= 0 {
 			mode = pairs[index]
@@ -158,13 +163,16 @@ func (r *titleReader) findCaptionMode(track *container.Excerpt, instant time.Dur
 	earlier.Samples = track.Samples[:findSampleAfter(track, instant)]
 	hasReachedLimit, err := r.searchCaptionPairs(&earlier, len(earlier.Samples)-1, -1, hasMode)
 	if hasReachedLimit || problem.GetCode(err) == problem.SourceDamaged {
+		if stored := distant.findMode(instant); stored != 0 {
+			return stored, nil
+		}
 		_, err = r.searchCaptionPairs(&earlier, 0, 1, hasMode)
 	}
 	return mode, err
 }
 
 // prependCaptionMode makes excerpt start with the mode command of track, if the captions from instant on inherit that.
-func (r *titleReader) prependCaptionMode(track, excerpt *container.Excerpt, instant time.Duration) error {
+func (r *titleReader) prependCaptionMode(track, excerpt *container.Excerpt, distant distantCaptions, instant time.Duration) error {
 	var inheritsMode bool
 	_, err := r.searchCaptionPairs(excerpt, 0, 1, func(sampleTime time.Duration, pairs []uint16) bool {
 		if slices.ContainsFunc(pairs, isCaptionMode) {
@@ -177,7 +185,7 @@ func (r *titleReader) prependCaptionMode(track, excerpt *container.Excerpt, inst
 	if !inheritsMode || err != nil {
 		return err
 	}
-	mode, err := r.findCaptionMode(track, instant)
+	mode, err := r.findCaptionMode(track, distant, instant)
 	excerpt.RepairPacket = func(packet []byte) []byte {
 		if mode == 0 || len(packet) < captionHeaderBytes {
 			return packet
@@ -206,18 +214,19 @@ func (r *titleReader) decodeCaptions(
 	if err != nil {
 		return nil, err
 	}
-	start := timeRange.Start
-	if timeRange.Start, err = r.findCaptionContextBound(track, start, -1); err != nil {
+	shown, distant := timeRange, r.data.DistantCaptions[timeRange.Stream.Index]
+	if timeRange.Start, err = r.findCaptionContextBound(track, shown.Start, -1); err != nil {
 		return nil, err
 	}
 	if timeRange.End, err = r.findCaptionContextBound(track, timeRange.End, 1); err != nil {
 		return nil, err
 	}
+	distant.extendTimeRange(&timeRange, shown)
 	reader := container.NewReader(r.source)
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {
 		return nil, err
-	} else if err := r.prependCaptionMode(track, excerpt, start); err != nil {
+	} else if err := r.prependCaptionMode(track, excerpt, distant, shown.Start); err != nil {
 		return nil, err
 	}
 	in := input.NewExcerptInput(excerpt, reader, timeRange, func([]byte) bool { return false })

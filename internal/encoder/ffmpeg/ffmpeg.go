@@ -167,6 +167,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	reader.adaptToRunner(e.runner)
 	if index := reader.data.Matroska; index != nil && job.Track.Kind() == segment.KindAudio {
 		index.Gaps, _ = e.matroskaGaps.SetIfAbsent(job.Title.TitleVersion, &matroska.GapCache{})
+		index.OnAssumedGap = reader.requestAudit
 	}
 	if video := reader.data.Description.Video; job.Track.Kind() == segment.KindVideo {
 		var release func()

@@ -56,7 +56,9 @@ func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, 
 		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
 	}
 	for _, in := range r.listSeekingInputs(timeRange) {
-		if err = r.attemptInput(in, timeRange, attempt); !isDecodingFailure(err) {
+		if err = r.attemptInput(in, timeRange, attempt); problem.GetCode(err) == problem.SourceDamaged && !isDecodingFailure(err) {
+			return r.tryAfterFLVGaps(ctx, timeRange, attempt, err)
+		} else if !isDecodingFailure(err) {
 			return err
 		}
 		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)

@@ -60,15 +60,6 @@ func TestMatroskaAudioGapPlaysAroundAMissingChunk(t *testing.T) {
 	expectSymptom(t, isDamage(err), "segment 125 is refused: %v", err)
 }
 
-func TestFLVPlaysPastAChunkThatWasLostAfterItsProbe(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateFile(t, "flv", "-f lavfi -i testsrc2=s=320x180:d=60 -c:v libx264 -preset ultrafast -g 50"))
-	job, offset := title.newJob(segment.Track360p, 28, 29), title.file.Size()/2
-	job.File = gappedFile{title.file, []source.Range{{Start: offset, End: offset + 1<<18}}}
-	err := title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })
-	expectSymptom(t, isDamage(err), "segment 28 is refused: %v", err)
-}
-
 // A program stream has one timestamp for each packet, so the times of the other frames in it are not stored.
 func TestProgramStreamDoesNotStoreTheTimesOfSmallFrames(t *testing.T) {
 	t.Parallel()

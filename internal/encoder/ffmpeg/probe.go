@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -137,7 +138,7 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		p.data.EditedVideo = p.tables.BuildEditedVideo(description, &p.pages)
 		p.tables.MarkAudioGaps(description)
 		p.data.IsRetimed = p.tables.IsRetimed(description)
-		return p.tables.CheckEditRates(description)
+		return cmp.Or(p.tables.CheckEditRates(description), p.findDistantCaptions())
 	case description.IsMPEG():
 		if p.data.HasAllJumps = p.readsEveryPacket; !p.data.HasAllJumps {
 			description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)
@@ -146,7 +147,7 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 	case description.Format == media.FormatMatroska && p.metadata != nil:
 		p.data.Matroska, err = matroska.BuildIndex(p.metadata, container.NewReader(p.source), description, &p.pages)
 		if err == nil {
-			return p.findLongCues()
+			return cmp.Or(p.findLongCues(), p.markDisplacedAudio())
 		} else if !errors.Is(err, container.ErrUnsupported) {
 			return err
 		}

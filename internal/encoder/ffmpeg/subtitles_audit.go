@@ -19,7 +19,7 @@ func (p *titleProbe) findLongCues() error {
 	if !p.data.awaitsLongCues() {
 		return nil
 	} else if p.readsEveryPacket || p.source.Size() <= matroska.MaxProbedCueBytes {
-		return ignoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), func() error { return nil }))
+		return ignoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), ignoreProgress))
 	}
 	p.data.Description.Warnings = append(p.data.Description.Warnings, "a subtitle stream has no cue points, so a seek "+
 		"into a long subtitle can miss it until the whole source was read in the background: remux the source")

@@ -2,6 +2,8 @@ package ffmpeg
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +27,34 @@ func TestThreadedDecodeReportsAConcealedKeyframe(t *testing.T) {
 	for range 12 {
 		require.ErrorIs(t, encodeSegment(4), transcode.ErrDamagedFrame)
 	}
+}
+
+// probeDamagedFLV probes a source in which the second half of each video tag in the range of milliseconds is overwritten.
+func probeDamagedFLV(t *testing.T, startMilliseconds, endMilliseconds uint32) *testTitle {
+	const firstTagOffset, headerBytes, trailerBytes, videoTag = 13, 11, 4, 9
+	data := generateFile(t, "flv", "-f lavfi -i testsrc2=s=640x360:d=6 -c:v libx264 -preset ultrafast -g 25")
+	for tag := data[firstTagOffset:]; len(tag) > 0; {
+		size, milliseconds := binary.BigEndian.Uint32(tag)&0xFFFFFF, binary.BigEndian.Uint32(tag[4:])>>8
+		if tag[0] == videoTag && startMilliseconds <= milliseconds && milliseconds < endMilliseconds {
+			copy(tag[headerBytes+size/2:headerBytes+size], bytes.Repeat([]byte{0xFF}, int(size)))
+		}
+		tag = tag[headerBytes+size+trailerBytes:]
+	}
+	return probeTitle(t, data)
+}
+
+func TestThreadedDecodeOfFLVIgnoresDamageAfterItsSegment(t *testing.T) {
+	t.Parallel()
+	title := probeDamagedFLV(t, 2240, 2900)
+	title.threadCount = 8
+	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
+	require.NoError(t, err)
+	_, err = title.encodeRun(t, segment.Track360p, 1, 2)
+	require.ErrorIs(t, err, transcode.ErrDamagedFrame)
+}
+
+func TestFLVSegmentDirectlyBeforeADamagedFramePlays(t *testing.T) {
+	t.Parallel()
+	_, err := probeDamagedFLV(t, 2000, 2040).encodeRun(t, segment.Track360p, 0, 1)
+	expectSymptom(t, errors.Is(err, transcode.ErrDamagedFrame), "segment 0 is refused: %v", err)
 }

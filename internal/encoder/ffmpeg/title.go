@@ -51,6 +51,8 @@ type titleData struct {
 	Remux *remux.Plan `json:",omitempty"`
 	// SidecarPages holds the page number of each sidecar's cues.
 	SidecarPages []uint32 `json:",omitempty"`
+	// DistantCaptions is keyed by stream index. Only a full probe sets it.
+	DistantCaptions map[int]distantCaptions `json:",omitempty"`
 	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
 	UnreadRanges []source.Range `json:",omitempty"`
 	// Suffix is set if Passages omits such a range.
@@ -111,6 +113,10 @@ type titleReader struct {
 	hasAudioDecoderFailed bool
 	// visitPacket, if set, is called concurrently with the bytes that summarizeSamples reads.
 	visitPacket func(payload []byte)
+	// flvFile is the file of source, if that is FLV.
+	flvFile *unreadRecorder
+	// audit is encoder.Job.Audit.
+	audit encoder.AuditControl
 	// hold is nil in a probe.
 	hold *seekHold
 	// waitForSeekCheck is set by startSeekCheck.
@@ -129,9 +135,14 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 	if len(data.MP4) > 0 {
 		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
 	}
+	hold := newSeekHold(ctx, job)
+	var flvFile *unreadRecorder
+	if data.Description.Format == media.FormatFLV {
+		flvFile = &unreadRecorder{File: job.File}
+		job.File = flvFile
+	}
 	program := mpeg.WatchProgram(mp4.ApplyPatches(source.NewReader(ctx, job.File), data.Patches), data.Program)
 	program = mpeg.SelectStreams(program, data.Description.ProgramStreamIDs)
-	hold := newSeekHold(ctx, job)
 	var outliers *mpeg.OutlierFilter
 	if data.Description.IsMPEG() {
 		outliers = mpeg.NewOutlierFilter(program, data.Description)
@@ -140,7 +151,8 @@ func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger
 		}
 	}
 	return &titleReader{
-		data: data, outliers: outliers, hold: hold, source: hold.watchKeyframes(program, data.Description),
+		data: data, outliers: outliers, hold: hold, audit: job.Audit, flvFile: flvFile,
+		source:     hold.watchKeyframes(program, data.Description),
 		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		logger:     logger.With("title", job.Title.ID, "track", job.Track),

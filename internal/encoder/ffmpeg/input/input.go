@@ -139,3 +139,17 @@ func ListSeekingInputs(
 	}
 	return append(inputs, newInput())
 }
+
+// ListResumedFLVInputs is ListSeekingInputs for a source that lacks earlier tags, so that each input can start late.
+func ListResumedFLVInputs(source *io.SectionReader, description *media.Description, timeRange media.TimeRange) []Input {
+	selector := "0:a:0" // The order of the first tags, and thus the stream index, can differ from that of the whole file.
+	if timeRange.Kind == segment.KindVideo {
+		selector = "0:v:0"
+	}
+	inputs := ListSeekingInputs(source, 0, description, timeRange)
+	for index := range inputs {
+		arguments := inputs[index].Command.Arguments
+		arguments[slices.Index(arguments, "-map")+1], inputs[index].MayStartLate = selector, true
+	}
+	return inputs
+}

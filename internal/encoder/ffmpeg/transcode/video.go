@@ -92,6 +92,8 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 				r.followsOrientation, r.removesOrientation = r.video.FollowsOrientationMessages(), true
 			case errors.Is(err, errOrientationMessage) && !r.followsOrientation:
 				r.followsOrientation = true
+			case errors.Is(err, ErrDamagedFrame) && in.Command.Feed == nil && r.Threads > 1:
+				r.Threads = 1 // Without an index, frame threads also decode the packets after the job.
 			default:
 				return err
 			}

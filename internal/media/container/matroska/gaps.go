@@ -90,7 +90,9 @@ func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 	duration, err := g.search.readTaggedDuration()
 	if duration == 0 && err == nil {
 		endsEarly, err := g.search.endsEarly()
-		g.isUnbounded = !endsEarly
+		if g.isUnbounded = !endsEarly; endsEarly && g.search.index.OnAssumedGap != nil {
+			g.search.index.OnAssumedGap()
+		}
 		return endsEarly, err
 	}
 	// ffmpeg counts the duration from timestamp 0, and mkvmerge from the first block.
@@ -101,7 +103,7 @@ func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 
 // endsEarly reports whether the track is not far ahead of the first cues, and has no block among those of the last minute.
 func (s *trackSearch) endsEarly() (bool, error) {
-	if s.index.CuePage == nil {
+	if s.index.CuePage == nil || s.getTrack().IsDisplaced {
 		return false, nil
 	}
 	page, err := s.loadPage(*s.index.CuePage)

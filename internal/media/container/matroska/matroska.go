@@ -26,6 +26,8 @@ type Index struct {
 	Tracks map[int]Track
 	// Gaps, if set, is shared by the jobs of the title version.
 	Gaps *GapCache `json:"-"`
+	// OnAssumedGap, if set, is called when a search ends on an assumption that only FindDisplacedAudio can check.
+	OnAssumedGap func() `json:"-"`
 }
 
 // Track describes one track.
@@ -37,6 +39,8 @@ type Track struct {
 	EndOffset int64         `json:",omitempty"`
 	PCM       *PCMTrack     `json:",omitempty"`
 	Subtitles SubtitleTrack `json:",omitzero"`
+	// IsDisplaced is the result of Index.FindDisplacedAudio.
+	IsDisplaced bool `json:",omitempty"`
 }
 
 // HasStream implements container.Index.
