@@ -152,7 +152,9 @@ func (r *titleReader) findCaptionContextBound(
 
 // findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits of a search, or
 // beyond a missing chunk, it returns the latest one in distant, or else the first one of track.
-func (r *titleReader) findCaptionMode(track *container.Excerpt, distant distantCaptions, instant time.Duration) (mode uint16, _ error) {
+func (r *titleReader) findCaptionMode(
+	track *container.Excerpt, distant distantCaptions, instant time.Duration,
+) (mode uint16, _ error) {
 	hasMode := func(_ time.Duration, pairs []uint16) bool {
 		if index := slices.IndexFunc(pairs, isCaptionMode); index >= 0 {
 			mode = pairs[index]
@@ -172,7 +174,9 @@ func (r *titleReader) findCaptionMode(track *container.Excerpt, distant distantC
 }
 
 // prependCaptionMode makes excerpt start with the mode command of track, if the captions from instant on inherit that.
-func (r *titleReader) prependCaptionMode(track, excerpt *container.Excerpt, distant distantCaptions, instant time.Duration) error {
+func (r *titleReader) prependCaptionMode(
+	track, excerpt *container.Excerpt, distant distantCaptions, instant time.Duration,
+) error {
 	var inheritsMode bool
 	_, err := r.searchCaptionPairs(excerpt, 0, 1, func(sampleTime time.Duration, pairs []uint16) bool {
 		if slices.ContainsFunc(pairs, isCaptionMode) {

@@ -150,7 +150,9 @@ func (s *captionScan) listDistantModes() (modes []captionMode) {
 
 // scanDistantCaptions reads from content all samples of each CEA-608 stream that titleData.DistantCaptions lacks.
 // Its result is keyed by stream index, and is valid beside the error of a missing or damaged chunk.
-func (r *titleReader) scanDistantCaptions(content *io.SectionReader, reportProgress func() error) (map[int]distantCaptions, error) {
+func (r *titleReader) scanDistantCaptions(
+	content *io.SectionReader, reportProgress func() error,
+) (map[int]distantCaptions, error) {
 	found := map[int]distantCaptions{}
 	var damageErr error
 	for _, stream := range r.data.Description.Subtitles {

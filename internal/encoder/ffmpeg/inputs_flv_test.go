@@ -18,11 +18,14 @@ func TestFLVPlaysPastAChunkThatWasLostAfterItsProbe(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			title := probeTitle(t, generateFile(t, "flv", "-f lavfi -i testsrc2=s=160x96:d=40 -f lavfi -i anoisesrc=r=44100:d=40:seed=1 %s", options))
+			title := probeTitle(t, generateFile(t, "flv",
+				"-f lavfi -i testsrc2=s=160x96:d=40 -f lavfi -i anoisesrc=r=44100:d=40:seed=1 %s", options))
 			title.threadCount = 1
 			size := title.file.Size()
 			// The gaps cover about the seconds 10 to 12, and 24 to 26. The read-ahead of segment 8 can reach the second.
-			file := gappedFile{title.file, []source.Range{{Start: size / 4, End: size * 3 / 10}, {Start: size * 6 / 10, End: size * 13 / 20}}}
+			file := gappedFile{title.file, []source.Range{
+				{Start: size / 4, End: size * 3 / 10}, {Start: size * 6 / 10, End: size * 13 / 20},
+			}}
 			for _, track := range []segment.Track{segment.Track360p, firstAudioTrack} {
 				for index, mustPlay := range map[uint32]bool{5: false, 6: false, 8: false, 12: false, 13: false, 18: true} {
 					var actual [][]byte

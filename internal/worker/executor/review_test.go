@@ -172,7 +172,8 @@ func TestReviewMarksEntriesOfAPlainFileWithoutADigest(t *testing.T) {
 	} {
 		executor := New(Config{Store: provenanceStore{provenance: test.provenance}})
 		task := Task{Title: testTitle, file: executor.guard.TrackFile(testTitle, test.file)}
-		require.ErrorIs(t, executor.reviewStoredSegments(t.Context(), task, editReviewer{}, manifest, manifest, nil), test.expected, name)
+		err := executor.reviewStoredSegments(t.Context(), task, editReviewer{}, manifest, manifest, nil)
+		require.ErrorIs(t, err, test.expected, name)
 		executor.Close()
 	}
 }

@@ -52,12 +52,7 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		if end < description.Start+minEnd && attempt == 0 && len(intervals) > 0 {
 			continue
 		}
-		for _, audio := range description.Audio {
-			if _, isMeasured := ends[audio.Index]; isMeasured {
-				audio.End -= audio.DecoderDelay
-			}
-			audio.End += audio.ComputeDrift(audio.End)
-		}
+		correctAudioEnds(description, ends)
 		// These demuxers stop at damage, or count no frames for it.
 		if end < minEnd && (description.Format == "ogg" || description.Format == "avi") {
 			description.Warnings = append(description.Warnings, fmt.Sprintf(
@@ -66,6 +61,16 @@ func MeasureEnds(ctx context.Context, runner *process.Runner, source *io.Section
 		return nil
 	}
 	return problem.Errorf(problem.UnsupportedMedia, "the source has no video or audio packet with a timestamp")
+}
+
+// correctAudioEnds converts each Audio.End to a source timestamp. ends is the result of scanEnds.
+func correctAudioEnds(description *media.Description, ends map[int]time.Duration) {
+	for _, audio := range description.Audio {
+		if _, isMeasured := ends[audio.Index]; isMeasured {
+			audio.End -= audio.DecoderDelay
+		}
+		audio.End += audio.ComputeDrift(audio.End)
+	}
 }
 
 // hasSeekFailed reports whether ffprobe has given up on a source that it could open before.

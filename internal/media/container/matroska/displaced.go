@@ -20,7 +20,9 @@ func (i *Index) FindDisplacedAudio(
 	if !i.HasStream(stream.Index) || reader.Size() < maxAudioGapBytes {
 		return false, nil
 	}
-	search := &trackSearch{index: i, reader: reader, loadPage: loadPage, timeRange: media.TimeRange{Stream: stream, Kind: segment.KindAudio}}
+	search := &trackSearch{
+		index: i, reader: reader, loadPage: loadPage, timeRange: media.TimeRange{Stream: stream, Kind: segment.KindAudio},
+	}
 	if duration, err := search.readTaggedDuration(); duration != 0 || err != nil {
 		return false, err
 	} else if endsEarly, err := search.endsEarly(); !endsEarly {
