@@ -13,6 +13,7 @@
 - **Open:** the queue now shrinks, from 18 sessions 5 s after the outage to 12 after 30 s and none after 80 s. In a run of 41 s the workers were busy throughout,
   90% of the time with must work. On that loaded machine a viewer cost about 0.93 s instead of 0.8 s, which leaves little to drain the queue:
   the 26 viewers of the outage need 24 s of work, and 0.5 of a slot is spare, so no order serves them all within 47 s. At 0.8 s the bound is 21 s, which the script's 30 s allow.
+  On a heavily loaded machine, five later runs had 16 to 38 waiting sessions after 30 s. No further fix was tried.
 - **Failed attempts:** freeing the charge of a silent session at once changed nothing. Without only the reserve and the 3 s, batches of admissions kept
   the queue lagging. Subtracting revocations from `Totals.Admitted` let two schedulers each fill the capacity, so turnover has its own counter.
 - **Cost:** if long sessions follow brief ones, they are admitted up to 95% without a margin for seeks. Not measured.

@@ -14,6 +14,9 @@ A row with "simulated" has a new run. All others rest on the linked records, or 
 | A store node at 55 to 80% of the others' speed sets the pace | [Fixed](bug-moderately-slow-store-node.md) up to 65%. Above that it costs at most an eighth of the capacity |
 | One worker with 30 new titles in 64 MiB chunks within 10 s | [Its reads no longer restart](bug-saturated-source-collapses.md). The titles are still late if they need more bytes than the source delivers |
 | `BANDWIDTH` is exceeded | [Fixed](bug-replacement-exceeds-bandwidth.md) |
+| P1 and P5 in `random-operator` 2011112 | [Fixed](bug-surviving-segments-gone-after-majority-loss.md), in the gateway and in the checker |
+| `busy` must windows in `destroy-minority` 4028891 | Not reproduced. After [a fix that fits it](promise-checks.md), four runs of the seed had no violation of P5. Three missed P4, while nodes waited up to 10 s for a CPU |
+| Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | Not reproduced, and not run again. The first took 2.5 s, which P4 allows |
 | `busy` for 5 s after a restore has undone a probe | [A new probe ends it](bug-restore-makes-health-failing.md) |
 
 ## Open, with a row in the README
@@ -22,7 +25,7 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 
 | Miss | Expected failure |
 |---|---|
-| Late segments at the start of the headline runs, and with the `resident` model | `TestNoSegmentIsLateWhileAllViewersArrive` |
+| Late segments at the start of the headline runs, and with the `resident` model. The five with 64 MiB chunks and the five with 1% of S3 requests faulty were in the first 15 s too | `TestNoSegmentIsLateWhileAllViewersArrive` |
 | Late segments at 89%: on 800 workers, around restarts of three roles, or with 10% of the workers paused at 80% | **`TestNoSegmentIsLateJustBelowCapacity`**. Simulated on 100 workers, three seeds have 8, 1 and 1 without a fault, and 1, 0 and 0 with the pause. With `--hardware fake` they have 1, 0 and 3 with the restarts, and none without. [Attempts](taking-over-parts.md) |
 | Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
 | Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
@@ -33,6 +36,7 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Mild overload, and a ramp that is admitted up to 106% | See [bug-mild-overload](bug-mild-overload.md) |
 | Stock players without CMCD | `TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity` |
 | Workers that cannot reach each other | `TestAJoinLeavesTimeToReplaceThePartOfAnUnreachableWorker` |
+| A source comparison delays its own title's next segment | **`TestSlowComparisonMakesNoSegmentOfItsTitleLate`**. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. No fix was tried: an earlier publish could mix two contents in one version. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
 | Replacements in an original are not split | `long_replacement_is_late` |
 | A stock player gets 410 after a late change of parameter sets | `inherited_pps_before_audit`: the new version is what ends the wrong frames |
 
@@ -43,6 +47,8 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Stalls after the loss of 30 or 50% of the workers at 89% | The load then exceeds 90%, where P4 ends. Simulated with 30% of 50 workers lost, four traces rebuffer at most 0.06%. The loss of half was not repeated |
 | Long must waits under `overload` | P5 lets newcomers wait. Simulated at 300% on 50 workers, admitted viewers of two traces rebuffer under 0.1%, with a seek p99 of 2.5 s |
 | Waiting clients of a saturated gateway reconnect, or return 30 s late | P5 sets no time for a refused viewer's return. Their effect on playing viewers is the open issue above |
+| Late waits in chaos runs that lacked CPU, where requests without a session waited up to 60 s | P4 needs the stated capacity. [None of 40 runs with 8 cores of their own missed](fault-testing-life-cycle.md#three-series). Such requests probably counted as [bulk requests](../docs/scheduling.md#overload), which get only spare capacity |
+| P4 and P6 were not measured for 50,000 viewers | No miss is known. The README states what has run |
 | Background work has 1.9%, and a title waits 183 s | The [share](../docs/scheduling.md#background) yields to must work, and the length of a round grows with the titles |
 | The limits of quality hold only as means | The documents give them as means, and state the loss for animation |
 | Cold seeks in aligned renditions take 0.6 to 0.8 s longer | "Never worse than `encoded.m3u8`" is a design goal in this journal. docs/originals.md states the wait |
@@ -52,18 +58,12 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Status advises an empty data directory | It does so only "where the disk is gone". Such a node counts among the f of P1 |
 | Players stay at 360p with segments of 2 kB | It is their own estimate. docs/player.md states it, with the remedy |
 
-## Unresolved, and without a test
+## Open, in the README, without a test
 
-Only the rows with a figure on the right were run again, once, on three cores.
+No fix was tried for these, and one machine has not shown them.
 
 | Miss | What it needs |
 |---|---|
-| Five late waits with 64 MiB chunks at 70%, and five with 1% of S3 requests faulty | 100 machines with real video. On one worker, none of 40 new titles was late with 1% of faults: the longest wait was 2.7 s, against 1.1 s without |
-| 5,000 viewers of originals on 80 workers: 344 late | Many machines |
+| 5,000 viewers of originals on 80 workers: 344 late, nearly all while they arrive | Many machines |
 | Stored originals saturate the store | Many machines. [The fix for encodes](bug-store-overload-stops-all-claims.md) was not measured with originals |
-| P4 and P6 for 50,000 viewers | Many machines |
-| Late waits in chaos runs that were attributed to a lack of CPU; requests without a session that waited 40 s in them | Those seeds on idle cores. [CI now judges two other runs](bug-checker-passes-unchecked-histories.md) |
-| 31 misses of P6 during a growth after a restart of both schedulers | The series from seed 2011110. The two seeds were not recorded. Its first 5 of 168 seeds now had no miss in 174 checks of P6 |
-| `busy` must windows in `destroy-minority` 4028891 | A reproduction: the seed [passed twice](promise-checks.md) after a fix that fits it. A third run had no violation of P5, but 3 waits of 4 s while a node waited 3.2 s for a CPU |
-| A source comparison delays its own title's next segment | A larger title, or a slow disk. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
-| Four unexplained slow waits: beside a disk write, in a rolling restart, in a rehearsal, and on a contended host | A reproduction |
+| 31 misses of P6 during a growth after a restart of both schedulers | The series from seed 2011110, on idle cores. The two seeds were not recorded. A later run of its first 5 of 168 seeds had no miss in 174 checks of P6 |

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
@@ -35,7 +38,8 @@ func (e anyTitleEncoder) Probe(ctx context.Context, _ segment.TitleRef, file sou
 	return e.pageEncoder.Probe(ctx, testTitle, file)
 }
 
-func TestComparisonOfAChangedFilePrecedesThePublish(t *testing.T) {
+// probeAndChangeMode returns an executor that has probed title, whose file then got a new change time.
+func probeAndChangeMode(t *testing.T) (*Executor, slowListingStore, segment.TitleRef) {
 	path := filepath.Join(t.TempDir(), "film.mp4")
 	require.NoError(t, os.WriteFile(path, make([]byte, 1<<20), 0o600))
 	store := slowListingStore{newRestorableStore(), make(chan struct{}), make(chan struct{})}
@@ -47,7 +51,7 @@ func TestComparisonOfAChangedFilePrecedesThePublish(t *testing.T) {
 	executor := New(Config{
 		Catalog: catalog, Profile: testProfile, Store: store, Encoder: anyTitleEncoder{pageEncoder{page: "page"}},
 	})
-	defer executor.Close()
+	t.Cleanup(func() { executor.Close() })
 	probe, _, published := newTestTask(segment.TrackManifest, 1)
 	probe.Title = title
 	require.NoError(t, executor.Execute(t.Context(), probe))
@@ -55,6 +59,11 @@ func TestComparisonOfAChangedFilePrecedesThePublish(t *testing.T) {
 
 	time.Sleep(20 * time.Millisecond) // It exceeds the resolution of file times.
 	require.NoError(t, os.Chmod(path, 0o640))
+	return executor, store, title
+}
+
+func TestComparisonOfAChangedFilePrecedesThePublish(t *testing.T) {
+	executor, store, title := probeAndChangeMode(t)
 	task, encodedCount, published := newTestTask(segment.Track720p, 1)
 	task.Title = title
 	result := make(chan error, 1)
@@ -66,4 +75,23 @@ func TestComparisonOfAChangedFilePrecedesThePublish(t *testing.T) {
 	require.Zero(t, countDuringComparison)
 	require.NoError(t, <-result)
 	require.NoError(t, <-published)
+}
+
+func TestSlowComparisonMakesNoSegmentOfItsTitleLate(t *testing.T) {
+	t.Parallel()
+	executor, store, title := probeAndChangeMode(t)
+	task, _, published := newTestTask(segment.Track720p, 1)
+	task.Title = title
+	result := make(chan error, 1)
+	go func() { result <- executor.Execute(t.Context(), task) }()
+	<-store.hasStarted
+	startedAt := time.Now()
+	time.AfterFunc(demand.MustDeadline, func() { close(store.unblocked) })
+	require.NoError(t, <-result)
+	require.NoError(t, <-published)
+	var symptom error
+	if wait := time.Since(startedAt); wait >= demand.MustDeadline {
+		symptom = fmt.Errorf("the segment was published after %v, expected less than %v", wait, demand.MustDeadline)
+	}
+	knownbug.Expect(t, symptom)
 }
