@@ -11,11 +11,16 @@ while node 3 is down. Either 1 and 3 committed it, or 2 and 3 replaced it and 2 
 **Fix.** Followers sync a new commit index at once, and report it. The leader announces the highest that a majority has, and nodes apply commands only up to it.
 A read barrier waits only behind a command. A node of an earlier release counts as synced, so a rolling upgrade keeps the old window.
 
-**Limit.** A node without a leader applies all committed entries, because Raft starts no election with an unapplied change of the members. A segment that first becomes
-visible there has the old window, if that node then fails too and the others restart without it.
+**A leader that outlives its followers.** At first a node without a leader applied all committed entries. A tester (a model) killed both followers of three, and the leader 3 s later.
+It had stepped down and answered the waiting publishes, so 1 to 3 served segments answered 503 once the followers had restarted. Such a node now applies unstable entries only if a change of
+the members may be among them, because Raft starts no election before that is applied. It learns the synced commit indexes from polls and pre-votes.
+
+**Open.** The window remains with nodes of an earlier release, which neither sync nor report their commit index at once, so no fix on the new nodes exists.
+It also remains for a pending change of the members, and for a recovering node of four or more, which must apply what one peer knows to be committed. No fix was tried for those two.
 
 **Cost.** One more round trip and sync for each commit. On three shared cores, one run of `BenchmarkCommit` fell from 39,700 to 36,800 commits/s,
 and at 200 commits/s with round trips and syncs of 3 ms, the median rose from 13 to 23 ms. The saturation tests pass unchanged.
 
-**Tests.** `TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash` in the simulation, which fails without the fix.
+**Tests.** `TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash` and `TestMajorityServesTheEntriesOfALeaderThatOutlivedIt` in the simulation,
+which fail without their fixes. `TestMajorityOfAnEarlierReleaseServesTheNewestEntries` is an expected failure.
 `TestMajorityServesItsNewestCommitsAfterAQuorumLoss` in e2e kills real nodes. It no longer rewinds their commit index, which stood for the unsynced write.

@@ -50,13 +50,13 @@ func (v *voter) advanceStableIndex() {
 }
 
 // countApplicableEntries returns the length of the prefix of the committed entries that may be applied.
-// Without a leader that is all, because Raft starts no election before it has applied a change of the members.
-// It is also all under a leader of an earlier release, which announces no stable index.
+// Under a leader of an earlier release, which announces no stable index, that is all.
 func (r *Replica) countApplicableEntries(entries []*raftpb.Entry) int {
 	if r.voter == nil || r.state.GetFaultTolerance() == 0 {
 		return len(entries)
 	}
-	if leader := r.voter.getLeader(); leader == 0 || r.stability.syncedCommits[leader] == unreportedCommit {
+	if leader := r.voter.getLeader(); r.stability.syncedCommits[leader] == unreportedCommit ||
+		(leader == 0 && r.mayHavePendingMemberChange()) {
 		return len(entries)
 	}
 	for count, entry := range entries {
@@ -65,4 +65,12 @@ func (r *Replica) countApplicableEntries(entries []*raftpb.Entry) int {
 		}
 	}
 	return len(entries)
+}
+
+// mayHavePendingMemberChange reports whether the committed entries may include an unapplied change of the members, before which
+// Raft starts no election. Raft withholds the entries after maxApplyBytes, so their types are unknown.
+func (r *Replica) mayHavePendingMemberChange() bool {
+	pending := r.applier.entries
+	return slices.ContainsFunc(pending, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }) ||
+		pending[len(pending)-1].GetIndex() < min(r.writer.next.HardState.Commit, r.Storage.Log.GetMetadata().Last.Index)
 }

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -110,6 +112,60 @@ func TestElectionFinishesWhenEverySyncTakesHalfASecond(t *testing.T) {
 	}
 }
 
+// checkEntryAfterRestart starts the crashed nodes of majority, and returns an error if one serves reads without logIndex.
+func (sim *cluster) checkEntryAfterRestart(majority []*node, logIndex uint64) error {
+	for _, node := range majority {
+		node.start()
+	}
+	for _, node := range majority {
+		sim.requireProgress("reads", func() bool { return node.getStatus().CanRead })
+		if node.getAppliedIndex() < logIndex {
+			return fmt.Errorf("node %d lacks entry %d", node.id, logIndex)
+		}
+	}
+	return nil
+}
+
+func (n *node) getAppliedIndex() uint64 { return n.process.storage.Index.GetState().AppliedIndex }
+
+// checkEntriesAfterStaggeredCrash crashes all followers as soon as the leader has committed a command, and the leader once it
+// has stepped down. It returns an error if the followers then serve reads without an entry that the leader had applied.
+func (sim *cluster) checkEntriesAfterStaggeredCrash() error {
+	nodes := sim.listNodesFromLeader()
+	sim.runFor(time.Second)
+	leader, commitIndex := nodes[0], nodes[0].getStatus().CommitIndex
+	leader.propose(func([]index.Result) {}, index.AbortUploads{})
+	sim.requireProgress("a commit", func() bool { return leader.getStatus().CommitIndex > commitIndex })
+	for _, follower := range nodes[1:] {
+		follower.crash()
+	}
+	sim.runFor(3 * time.Second)
+	appliedIndex := leader.getAppliedIndex()
+	leader.crash()
+	return sim.checkEntryAfterRestart(nodes[1:], appliedIndex)
+}
+
+func TestMajorityServesTheEntriesOfALeaderThatOutlivedIt(t *testing.T) {
+	for seed := range uint64(6) {
+		_, violation := simulate(seed, []int{3, 5}[seed%2], discardLogger, func(sim *cluster) {
+			requireNoError(sim.checkEntriesAfterStaggeredCrash())
+		})
+		require.NoError(t, violation)
+	}
+}
+
+func TestMajorityOfAnEarlierReleaseServesTheNewestEntries(t *testing.T) {
+	var symptom error
+	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		for _, follower := range sim.listNodesFromLeader()[1:] {
+			follower.isEarlierRelease = true
+		}
+		symptom = sim.checkEntriesAfterStaggeredCrash()
+	})
+	require.NoError(t, violation)
+	knownbug.Expect(t, symptom)
+}
+
 func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testing.T) {
 	for seed := range uint64(12) {
 		_, violation := simulate(seed, []int{3, 5}[seed%2], discardLogger, func(sim *cluster) {
@@ -122,15 +178,7 @@ func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testin
 			for _, node := range sim.nodes {
 				node.crash()
 			}
-			majority := sim.nodes[:len(sim.nodes)/2+1]
-			for _, node := range majority {
-				node.start()
-			}
-			for _, node := range majority {
-				sim.requireProgress("reads", func() bool { return node.getStatus().CanRead })
-				checkProperty(node.process.storage.Index.GetState().AppliedIndex >= appliedIndex,
-					"node %d lacks entry %d", node.id, appliedIndex)
-			}
+			requireNoError(sim.checkEntryAfterRestart(sim.nodes[:len(sim.nodes)/2+1], appliedIndex))
 		})
 		require.NoError(t, violation)
 	}

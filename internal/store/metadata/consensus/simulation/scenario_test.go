@@ -203,3 +203,34 @@ func TestScenarioRemovedNodeIsNoDuplicate(t *testing.T) {
 	})
 	require.NoError(t, violation)
 }
+
+func TestScenarioCommitAfterAHolderHasLostItsDisk(t *testing.T) {
+	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes, key := sim.listNodesFromLeader(), segment.TitleVersion{TitleHash: 1}.Key(segment.Track720p, 0)
+		upload, _ := sim.writeShards(key)
+		upload.DataShardCount = 1
+		nodes[1].restartWithDisk(vfs.NewCrashableMem())
+		sim.waitUntilWritable(sim.nodes)
+		nodes[0].propose(func([]index.Result) {}, index.Commit{Key: key, Upload: upload})
+		sim.checkFinalState(sim.nodes)
+	})
+	require.NoError(t, violation)
+}
+
+// Every follower knows that the change is committed, and none that it is stable.
+func TestScenarioElectionWithAnUnstableChangeOfTheMembers(t *testing.T) {
+	_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		sim.addNode(6)
+		sim.runFor(time.Second)
+		leader, added, commitIndex := nodes[0], sim.nodes[5], nodes[0].getStatus().CommitIndex
+		requireNoError(leader.process.replica.ProposeMember(added.id, added.getAddress(), 0))
+		added.crash()
+		sim.requireProgress("a commit", func() bool { return leader.getStatus().CommitIndex > commitIndex })
+		sim.blockLinks(^model.NodeSet(0), newNodeSet(leader))
+		sim.runFor(200 * time.Millisecond)
+		leader.crash()
+		sim.commitBarrier(nodes[1])
+	})
+	require.NoError(t, violation)
+}
