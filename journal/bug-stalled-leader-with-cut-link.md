@@ -5,5 +5,7 @@
 - **Cause:** a stall counted only once the commit index had passed the leader's log, which needs a majority without the leader.
 - **Fix:** one follower that has passed the leader suffices after 0.5 s, or after four times the leader's previous write if that is longer. So disks that are all slow cause no series of handovers.
 - **Result:** the longest of 8 seeks in the tester's script takes 0.9 s, and 0.5 s in its control.
-- **Cost:** with f nodes dead, a stall of the leader of over 0.5 s now causes an election, which waits for that disk.
-- **Test:** `TestStalledLeaderThatReachesOneFollowerHandsOver`.
+- **A regression,** found by a tester (a model): with f nodes dead, each such stall caused an election, which waited for that disk.
+  The leader now hands over early only if the other nodes that it or a peer reaches are a majority. It learns that from the store's heartbeats.
+- **Cost:** peers of an earlier release do not report whom they reach, so beside them a leader with a cut link keeps the behaviour of 97a6821.
+- **Tests:** `TestStalledLeaderThatReachesOneFollowerHandsOver`, `TestStalledLeaderWithADeadFollowerCausesNoElection`, `TestOnlyANodeThatNoPeerReachesIsDown`.

@@ -92,6 +92,7 @@ func (s *server) refreshState() {
 		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...)
 	}
 	s.writer.Pool.UpdateMembers()
+	s.consensus.SetDownNodes(transport.FindDownNodes(s.writer.Pool.GetMembers()))
 	s.exchange.AnnounceState()
 }
 

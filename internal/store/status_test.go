@@ -15,7 +15,9 @@ import (
 
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/store/transport"
 )
 
 func TestStatusNamesACutLinkBetweenStoreNodes(t *testing.T) {
@@ -25,6 +27,19 @@ func TestStatusNamesACutLinkBetweenStoreNodes(t *testing.T) {
 	links.cutLinks(followers[0], followers[1])
 	c.waitForAdvice(fmt.Sprintf("the link from store nodes [%d] to store node %d is down",
 		followers[0].config.ID, followers[1].config.ID))
+}
+
+func TestOnlyANodeThatNoPeerReachesIsDown(t *testing.T) {
+	c := startCluster(t, 3)
+	links, nodes := c.controlPeerLinks(), c.listLeaderFirst()
+	findDownNodes := func() model.NodeSet { return transport.FindDownNodes(c.client.GetPool().GetMembers()) }
+	links.cutLinks(nodes[0], nodes[1])
+	c.waitUntil(func() bool {
+		leader, _ := c.client.GetPool().FindMember(nodes[0].config.ID)
+		return model.NodeSet(leader.GetState().GetReachableNodes()).Len() == 2 && findDownNodes() == 0
+	}, "the leader reports the cut, and no node is down")
+	stopNodes(nodes[1])
+	c.waitUntil(func() bool { return findDownNodes() == model.NewNodeSet(nodes[1].config.ID) }, "the stopped node is down")
 }
 
 func TestStatusAdvisesDeclareLostOnlyIfNoPeerReachesTheNode(t *testing.T) {

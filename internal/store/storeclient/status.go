@@ -128,7 +128,8 @@ func listAdvice(members []transport.Member) (advice []string) {
 		if state == nil && !member.IsLost {
 			advice = append(advice, DescribeUnreachableNode(members, member.ID))
 		}
-		if peers := findReporters(members, member.ID, (*storepb.NodeState).GetUnreachableNodes); state != nil && len(peers) > 0 {
+		peers := transport.FindReporters(members, member.ID, (*storepb.NodeState).GetUnreachableNodes)
+		if state != nil && len(peers) > 0 {
 			advice = append(advice, fmt.Sprintf("the link from store nodes %d to store node %d is down: check the network",
 				peers, member.ID))
 		}
@@ -169,19 +170,7 @@ func DescribeUnreachableNode(members []transport.Member, id model.NodeID) string
 
 // IsReachableFromPeers reports whether node id answered the heartbeats of any reachable member, as of that member's last state.
 func IsReachableFromPeers(members []transport.Member, id model.NodeID) bool {
-	return len(findReporters(members, id, (*storepb.NodeState).GetReachableNodes)) > 0
-}
-
-// findReporters returns the reachable members for whose state getNodes returns a model.NodeSet that contains id.
-func findReporters(
-	members []transport.Member, id model.NodeID, getNodes func(*storepb.NodeState) uint32,
-) (reporters []model.NodeID) {
-	for _, member := range members {
-		if model.NodeSet(getNodes(member.GetReachableState())).Contains(id) {
-			reporters = append(reporters, member.ID)
-		}
-	}
-	return reporters
+	return len(transport.FindReporters(members, id, (*storepb.NodeState).GetReachableNodes)) > 0
 }
 
 // checkDisks fails if disk faults leave too few running members for a publish.

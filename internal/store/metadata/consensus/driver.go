@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -119,6 +120,8 @@ func (d *driver) postEvent(ctx context.Context, event func()) {
 func (d *driver) Send(address string, message *consensuspb.Message) {
 	d.node.transport.Send(address, message)
 }
+
+func (d *driver) GetDownNodes() model.NodeSet { return model.NodeSet(d.node.downNodes.Load()) }
 
 func (d *driver) StartJob(work func() error, onDone func()) {
 	d.jobs.Go(func() {

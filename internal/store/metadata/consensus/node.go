@@ -92,6 +92,8 @@ type Node struct {
 	driver        atomic.Pointer[driver]
 	proposalBytes *semaphore.Weighted
 	transport     *transport
+	// downNodes is a model.NodeSet.
+	downNodes atomic.Uint32
 }
 
 // Open opens the directory. The caller then calls Register, Run and Close.

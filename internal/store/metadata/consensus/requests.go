@@ -135,6 +135,9 @@ func (n *Node) ReplaceSlowLeader(ctx context.Context, availability model.Availab
 	current.postEvent(ctx, func() { current.replica.ReplaceSlowLeader(availability) })
 }
 
+// SetDownNodes sets the result of replica.Environment.GetDownNodes. It does not block.
+func (n *Node) SetDownNodes(nodes model.NodeSet) { n.downNodes.Store(uint32(nodes)) }
+
 // ListAddresses returns the address of each node that this node knows, member or not.
 func (n *Node) ListAddresses(ctx context.Context) (map[model.NodeID]string, error) {
 	return callReplica(ctx, n, func(r *replica.Replica, respond func(map[model.NodeID]string)) { respond(r.ListAddresses()) })

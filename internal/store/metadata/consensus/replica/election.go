@@ -143,14 +143,17 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 }
 
 // isLeaderStalled reports whether followers have synced entries for which this leader's disk is still stalled.
-// One follower suffices after a longer time, because the leader may be cut off from the rest of their majority.
+// One follower suffices after a longer time, because the leader may be cut off from the rest of their majority,
+// unless so many nodes are down that a successor would need this disk too.
 func (v *voter) isLeaderStalled() bool {
 	writeTicks, syncedIndex := v.tick-v.writer.startTick, v.Storage.Log.GetMetadata().Last.Index
 	if !v.writer.isBusy || writeTicks < slowWriteTicks {
 		return false
 	}
 	followerIndex := v.raft.BasicStatus().GetCommit()
-	if writeTicks >= max(leaderTimeoutTicks, stallFactor*v.writer.lastWriteTicks) {
+	members := v.state.GetMemberSet()
+	others := members &^ model.NewNodeSet(v.ID) &^ v.Environment.GetDownNodes()
+	if writeTicks >= max(leaderTimeoutTicks, stallFactor*v.writer.lastWriteTicks) && others.HasMajorityOf(members) {
 		v.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 			followerIndex = max(followerIndex, progress.Match)
 		})

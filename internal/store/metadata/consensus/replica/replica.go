@@ -42,7 +42,7 @@ var (
 	ErrSuperseded = errors.New("another process has started with this node ID")
 )
 
-// Environment performs a replica's I/O. Neither method blocks or calls the replica.
+// Environment performs a replica's I/O. No method blocks or calls the replica.
 type Environment interface {
 	// Send may lose, repeat or reorder messages.
 	Send(address string, message *consensuspb.Message)
@@ -50,6 +50,8 @@ type Environment interface {
 	// succeeds, the owner calls onDone like a method of the replica. Otherwise it
 	// abandons the replica.
 	StartJob(work func() error, onDone func())
+	// GetDownNodes returns the members that neither this node nor a peer that it reaches is in contact with. It is only a hint.
+	GetDownNodes() model.NodeSet
 }
 
 // Config configures a Replica. All fields are required.

@@ -78,6 +78,19 @@ func TestStalledLeaderThatReachesOneFollowerHandsOver(t *testing.T) {
 	}
 }
 
+// A successor would need the stalled disk for its election, and for every commit.
+func TestStalledLeaderWithADeadFollowerCausesNoElection(t *testing.T) {
+	sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		nodes[1].kill()
+		sim.runFor(time.Second)
+		nodes[0].diskStallEndTime = sim.now + 2*time.Second
+		sim.commitBarrier(nodes[2])
+	})
+	require.NoError(t, violation)
+	require.Len(t, sim.checker.leaders, 1)
+}
+
 func TestReturningFollowerCausesNoElection(t *testing.T) {
 	sim, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
 		nodes := sim.listNodesFromLeader()

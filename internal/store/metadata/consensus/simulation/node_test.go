@@ -186,6 +186,15 @@ func (p *process) Send(address string, message *consensuspb.Message) {
 	p.transmit(address, message)
 }
 
+func (p *process) GetDownNodes() (down model.NodeSet) {
+	for _, n := range p.nodes {
+		if n.process == nil {
+			down |= model.NewNodeSet(n.id)
+		}
+	}
+	return down
+}
+
 func (p *process) StartJob(work func() error, onDone func()) {
 	p.schedule(max(p.diskStallEndTime-p.now, 0)+p.drawLatency(), func() {
 		if p.process == p {
