@@ -8,7 +8,7 @@ With a cut between the two followers, status was `healthy`. If one of them was b
 **Cause.** Status knew only the links of its own process.
 
 **Fix.** `NodeState` lists the members that a node reaches, and those that it has not reached for 5 s. Status, `store wait` and `purge` name the link,
-and advise `declare-lost` only for a node that no peer reaches. The repair of that replacement still waits for the link.
+and advise `declare-lost` only for a node that no peer reaches. The repair of that replacement [uses a relay](bug-repair-waits-for-cut-link.md).
 
 **Cost.** Two integers in each heartbeat, which older nodes omit. A cut between store nodes makes the cluster `degraded`.
 Until the next heartbeat after a node has stopped, status can call it cut; `purge` waits up to 3 s before it says so.

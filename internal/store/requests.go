@@ -75,7 +75,7 @@ func (s *server) HandleRequest(request *storepb.Request, respond func(*storepb.R
 	case storepb.Operation_FIND_COLD_OBJECT:
 		go func() { complete(s.findColdObject(request.ColdName)) }()
 	case storepb.Operation_RELAY:
-		go func() { complete(s.relayObject(key)) }()
+		go func() { complete(s.relayObject(key, max(request.Priority, storepb.Priority_URGENT))) }()
 	default:
 		complete(storepb.NewFailure(storepb.Code_INVALID, "operation %d is unknown", request.Operation))
 	}
@@ -226,13 +226,13 @@ func (s *server) lookupEntry(key segment.Key, operation storepb.Operation) *stor
 }
 
 // relayObject serves a client that cannot reach enough of the holders itself.
-func (s *server) relayObject(key segment.Key) *storepb.Response {
+func (s *server) relayObject(key segment.Key, priority storepb.Priority) *storepb.Response {
 	response := s.lookupEntry(key, storepb.Operation_REFRESH)
 	if entry, err := model.DecodeEntry(response.Entry); err == nil && s.relayBytes.TryAcquire(int64(entry.Size)) {
 		defer s.relayBytes.Release(int64(entry.Size))
 		ctx, cancel := context.WithTimeout(s.requestContext, relayTimeout)
 		defer cancel()
-		response.Data, _ = s.writer.Pool.ReadObject(ctx, entry)
+		response.Data, _ = s.writer.Pool.ReadWithPriority(ctx, entry, priority)
 	}
 	return response
 }

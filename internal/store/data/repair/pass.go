@@ -209,10 +209,21 @@ func (r *Repairer) lacksSpaceFor(record shardlog.Record) bool {
 	return isMember && !r.Log.Contains(record) && usedBytes >= self.GetState().GetCapacityBytes()
 }
 
+// readObject uses a relay if a cut link leaves this node too few shards.
+func (r *Repairer) readObject(ctx context.Context, entry model.Entry) ([]byte, error) {
+	data, err := r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
+	if err != nil && !errors.Is(err, model.ErrDestroyed) {
+		if relayed := r.Writer.Pool.ReadThroughRelay(ctx, entry, storepb.Priority_REPAIR); relayed != nil {
+			return relayed, nil
+		}
+	}
+	return data, err
+}
+
 func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found defect) error {
 	inbound, outbound := r.Exchange.GetQueues()
 	data, err := runTransfer(ctx, inbound, entry.Size, func(ctx context.Context) ([]byte, error) {
-		return r.Writer.Pool.ReadWithPriority(ctx, entry, storepb.Priority_REPAIR)
+		return r.readObject(ctx, entry)
 	})
 	if err != nil && r.isOutdated(entry) {
 		r.deferRepair(entry.Key, found) // A recode, a move or a purge freed the shards, so they are not destroyed.
