@@ -56,7 +56,8 @@ func newStoreCommand() *cobra.Command {
 	flags.Var((*byteCountFlag)(&config.MaxCopyBytes), "max-copy-size",
 		"largest segment stored as whole copies instead of erasure-coded; the same on all nodes")
 	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate", "segment bytes repaired per second")
-	flags.Var((*byteCountFlag)(&config.ScrubBytesPerSecond), "scrub-rate", "shard bytes checked per second during a scrub")
+	flags.Var((*byteCountFlag)(&config.ScrubBytesPerSecond), "scrub-rate",
+		"bytes read per second by the scrub of the shards, and as many by that of the log and the index")
 	flags.Var((*byteCountFlag)(&config.IndexCacheBytes), "index-cache-size", "memory for cached blocks of the index")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
 	command.AddCommand(
