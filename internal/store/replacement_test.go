@@ -2,12 +2,14 @@ package store_test
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // startReplacement starts an empty node with the ID of original at a new address. The other nodes keep their --peers.
@@ -51,4 +53,49 @@ func TestReplacedProcessDoesNotHideItsReplacement(t *testing.T) {
 	c.startReplacement(c.nodes[2])
 	c.requireServiceWithout(c.nodes[0], entries)
 	require.NotEqual(t, c.nodes[2].getAddress(), c.getStatus().Members[2].Address)
+}
+
+func TestFollowerRepairsAcrossACutLink(t *testing.T) {
+	c := startCluster(t, 3)
+	links := c.controlPeerLinks()
+	entries := c.publishTitle("a", 10)
+	followers := c.listLeaderFirst()[1:]
+	links.cutLinks(followers[0], followers[1])
+	for _, path := range followers[0].listShardFiles() {
+		require.NoError(t, os.Remove(path))
+	}
+	c.waitUntil(func() bool { return followers[0].getCounter("playhead_store_repairs_total") > 0 }, "a repair")
+	c.waitUntil(func() bool { return len(c.verifyStore().Findings) == 0 }, "all shards are restored")
+	c.requireDurable(len(entries))
+}
+
+func TestCommandsSkipALostMemberWhoseAddressNoNodeKnows(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishTitle("a", 1)
+	destroyNodes(c.nodes[2])
+	c.declareLost(c.nodes[2])
+	c.waitHealthy()
+	c.nodes = c.nodes[:2]
+	stopNodes(c.nodes...)
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	c.client = c.newClient(nil)
+	c.waitUntil(func() bool { return c.client.CheckReadiness() == nil }, "the new client has connected")
+	require.Empty(t, c.getStatus().Members[2].Address)
+	require.Empty(t, c.listUnwatchedTitles(time.Hour))
+}
+
+func TestNodeAtTheAddressOfADeadMemberDoesNotCountAsThatMember(t *testing.T) {
+	c := startCluster(t, 3)
+	dead := c.nodes[2]
+	destroyNodes(dead)
+	successor := &testNode{cluster: c, config: c.config, port: dead.port}
+	successor.config.ID, successor.config.DataDirectory = 4, t.TempDir()
+	t.Cleanup(func() { stopNodes(successor) })
+	c.nodes[2] = successor
+	startNodes(successor)
+	pool := c.client.GetPool()
+	c.waitUntil(func() bool { return pool.IsReachable(dead.getAddress()) }, "the client reaches the address")
+	pool.UpdateMembers()
+	require.Equal(t, storeclient.StateUnreachable, c.getStatus().Members[2].State)
 }

@@ -48,7 +48,16 @@ func (c *Client) callNodes(
 ) (unreachable model.NodeSet, err error) {
 	var mutex sync.Mutex
 	var calls errgroup.Group
+	recordUnreachable := func(id model.NodeID) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		unreachable |= model.NewNodeSet(id)
+	}
 	for _, node := range nodes {
+		if node.Address == "" { // No running node has it in --peers, or has heard from it since its own start.
+			recordUnreachable(node.ID)
+			continue
+		}
 		timeout := nodeCallTimeout
 		if node.GetReachableState() == nil {
 			timeout = silentNodeCallTimeout
@@ -61,9 +70,7 @@ func (c *Client) callNodes(
 				if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
 					return err
 				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				unreachable |= model.NewNodeSet(node.ID)
+				recordUnreachable(node.ID)
 				return nil
 			})
 		})

@@ -236,7 +236,9 @@ func (p *Pool) UpdateMembers() {
 			}
 		}
 		used = append(used, connection)
-		if state := connection.GetState(); state != nil && states[connection] == nil && !isSameDeployment(state, newest) {
+		state := connection.GetState()
+		isOtherDeployment := state != nil && states[connection] == nil && !isSameDeployment(state, newest)
+		if last := cmp.Or(state, connection.GetLastState()); isOtherDeployment || (last != nil && last.Id != member.Id) {
 			connection = &Connection{Address: connection.Address, calls: map[uint64]*Call{}} // The member is unreachable.
 		}
 		members[offset] = Member{
