@@ -7,7 +7,7 @@
 **Cause.** The entries of that release have no digest of the source, and the 32 samples are first taken after the upgrade.
 
 **Fix.** For entries of a plain file without a digest, the review encodes its 24 video segments again, and compares the mean luma of each 8×8 cell of each frame.
-A frame may match a neighbour. The edited title now gets a new version, and 28 unchanged ones that 3212737 had encoded rightly kept theirs, one of them after a `chmod`.
+A frame may match a neighbour. The edited title now gets a new version, and 27 unchanged ones that 3212737 had encoded rightly kept theirs, one of them after a `chmod`.
 
 **Failed attempt.** A fixed limit. These are the largest differences between the 360p segments of 3212737 and of 68f1271, in 80×45 cells, for unchanged sources:
 
