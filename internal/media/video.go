@@ -199,9 +199,11 @@ func (v *Video) CanBecomeInterlaced() bool {
 	return slices.Contains(interlaceableCodecs, v.Codec) && min(v.Width, v.Height) >= minInterlacedSize
 }
 
-// ComputeRecoveryDuration returns how much H.264 must follow an open-GOP keyframe at which decoding
+// RecoveryPacketCount, twice the largest reorder depth, is how much H.264 must follow an open-GOP keyframe at which decoding
 // starts. At the end of its input, ffmpeg drops the frames that it has decoded before it output that keyframe.
+const RecoveryPacketCount = 32
+
+// ComputeRecoveryDuration returns the nominal duration of RecoveryPacketCount frames.
 func (v *Video) ComputeRecoveryDuration() time.Duration {
-	const maxReorderDepth = 16
-	return 2 * maxReorderDepth * v.SourceFrameDuration
+	return RecoveryPacketCount * v.SourceFrameDuration
 }

@@ -167,12 +167,7 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
 	if isOpenGOP {
 		timeRange.SamplingTimes = nil
-		// A short time range grows forwards, or backwards at the end of the stream, and every packet is decoded.
-		start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
-		if start+4*duration > min(timeRange.End, video.End) {
-			timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
-			excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
-		}
+		excerpt, err = r.extendOpenGOP(reader, excerpt, &timeRange)
 	}
 	if err != nil {
 		return input.Input{}, err
@@ -188,6 +183,26 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 		return input.Input{}, err
 	}
 	return r.buildVideoInput(reader, excerpt, timeRange, inheritsSets), nil
+}
+
+// extendOpenGOP returns an excerpt with at least media.RecoveryPacketCount packets, or one that starts with an IDR picture.
+// A short timeRange grows forwards, or backwards at the end of the stream, and every packet is then decoded.
+func (r *titleReader) extendOpenGOP(
+	reader *container.Reader, excerpt *container.Excerpt, timeRange *media.TimeRange,
+) (_ *container.Excerpt, err error) {
+	video := r.data.Description.Video
+	start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
+	if start+4*duration <= min(timeRange.End, video.End) && len(excerpt.Samples) >= 4*media.RecoveryPacketCount {
+		return excerpt, nil
+	}
+	for ; ; duration *= 2 { // Frames can last longer than the nominal duration.
+		timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
+		excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, *timeRange)
+		if err != nil || len(excerpt.Samples) >= media.RecoveryPacketCount || timeRange.Start <= video.Start ||
+			startsWithIDR(reader, excerpt, video.NALLengthSize) {
+			return excerpt, err
+		}
+	}
 }
 
 // buildVideoInput omits the frames that are neither shown nor referred to.

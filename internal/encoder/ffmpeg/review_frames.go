@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
@@ -25,14 +28,17 @@ const (
 )
 
 // checkHeldFrame finds a video segment that ends on a still picture which the source does not show there.
-// Earlier releases held a frame where a search gave up or a process failed, neither of which happened with an MP4 index.
+// Earlier releases held a frame where a search gave up or a process failed, neither of which happened with an MP4 index,
+// and after an open-GOP keyframe of H.264 that few packets followed.
 func (r *segmentReview) checkHeldFrame(ctx context.Context) error {
-	if r.reader.data.MP4.HasStream(r.reader.data.Description.Video.Index) {
-		return nil
-	}
 	samples, err := fragment.ParseSamples(r.stored)
 	if err != nil || len(samples) >= minSettledFrameCount && len(samples[len(samples)-1].Data) > maxRepeatedFrameBytes {
 		return err
+	}
+	if r.reader.data.MP4.HasStream(r.reader.data.Description.Video.Index) {
+		if isOpen, err := r.startsInOpenGOP(); !isOpen {
+			return ignoreDamage(err)
+		}
 	}
 	return ignoreDamage(r.encoder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) error {
 		expected, err := r.decodeLastFrame(ctx, rebuilt)
@@ -45,6 +51,20 @@ func (r *segmentReview) checkHeldFrame(ctx context.Context) error {
 		}
 		return err
 	}))
+}
+
+// startsInOpenGOP reports whether the segment of indexed video is decoded from an H.264 keyframe that is no IDR picture.
+func (r *segmentReview) startsInOpenGOP() (bool, error) {
+	description, reader := r.reader.data.Description, container.NewReader(r.reader.source)
+	video := description.Video
+	if video.Codec != "h264" {
+		return false, nil
+	}
+	start := description.Origin + r.job.Manifest.GetTimeline(r.job.Manifest.FindTrack(r.job.Track)).GetStart(r.job.Segments.Start) +
+		video.SourceFrameDuration/2
+	excerpt, err := r.reader.data.getIndex().FindExcerpt(reader, r.reader.loadPage,
+		media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: start, End: start})
+	return err == nil && !startsWithIDR(reader, excerpt, video.NALLengthSize), err
 }
 
 // checkEditedFrames finds a frame of a video segment that the source does not show there.
