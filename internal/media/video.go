@@ -73,6 +73,8 @@ type Video struct {
 	// HasOpenGOPs explains HasInBandSets: muxers repeat the parameter sets of H.264 only before IDR pictures.
 	// It is false if a keyframe that the probe has failed to read can be one.
 	HasOpenGOPs bool `json:",omitempty"`
+	// HasSparseEnd means that unindexed, reordered H.264 has few packets within ComputeRecoveryDuration of its end.
+	HasSparseEnd bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
 	// RefreshFrameCount is set if H.264 has periodic intra refresh, whose recovery points the decoder does not flag as
@@ -199,7 +201,7 @@ func (v *Video) CanBecomeInterlaced() bool {
 	return slices.Contains(interlaceableCodecs, v.Codec) && min(v.Width, v.Height) >= minInterlacedSize
 }
 
-// RecoveryPacketCount, twice the largest reorder depth, is how much H.264 must follow an open-GOP keyframe at which decoding
+// RecoveryPacketCount is twice the largest reorder depth. That much H.264 must follow an open-GOP keyframe at which decoding
 // starts. At the end of its input, ffmpeg drops the frames that it has decoded before it output that keyframe.
 const RecoveryPacketCount = 32
 

@@ -133,6 +133,10 @@ func (r *titleReader) addDecoderOptions(in input.Input, timeRange media.TimeRang
 		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
 		options = append(options, "-codec_whitelist", "none", "-codec_whitelist:v", video.Codec, "-strict", "1")
 	}
+	if video.HasSparseEnd && in.MayStartLate && video.RefreshFrameCount == 0 {
+		// This keeps the frames that media.RecoveryPacketCount describes. The filters drop those before the keyframe.
+		options = append(options, "-flags", "+output_corrupt")
+	}
 	if video.X264Build > 0 {
 		options = append(options, "-x264_build", strconv.Itoa(video.X264Build))
 	}
@@ -198,7 +202,8 @@ func (r *titleReader) extendOpenGOP(
 	for ; ; duration *= 2 { // Frames can last longer than the nominal duration.
 		timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
 		excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, *timeRange)
-		if err != nil || len(excerpt.Samples) >= media.RecoveryPacketCount || timeRange.Start <= video.Start ||
+		coversVideo := timeRange.Start <= video.Start && timeRange.End >= video.End
+		if err != nil || len(excerpt.Samples) >= media.RecoveryPacketCount || coversVideo ||
 			startsWithIDR(reader, excerpt, video.NALLengthSize) {
 			return excerpt, err
 		}

@@ -9,10 +9,10 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// generateOpenGOPSlides returns 1 s at 25 fps, and then one frame every 4 s up to frame 51.
+// generateOpenGOPSlides returns 1 s at 25 fps, and then one frame every 4 s up to frame 50. Frame 48 is the last keyframe.
 func generateOpenGOPSlides(t *testing.T, extension string) []byte {
 	return signal{
-		extension: extension, videoFilter: "trim=end_frame=52,setpts='if(lt(N,26),N,25+(N-25)*100)'",
+		extension: extension, videoFilter: "trim=end_frame=51,setpts='if(lt(N,26),N,25+(N-25)*100)'",
 		options: "-an -c:v libx264 -x264-params open-gop=1:keyint=6:scenecut=0:b-adapt=0",
 	}.generateSource(t)
 }
@@ -23,13 +23,33 @@ func TestSeekInOpenGOPSlidesShowsTheCurrentOne(t *testing.T) {
 		t.Run(extension, func(t *testing.T) {
 			t.Parallel()
 			title := probeTitle(t, generateOpenGOPSlides(t, extension))
-			var expected, actual []int
-			for index := uint32(27); index < title.Manifest.SegmentCount(); index += 2 {
-				numbers := decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, index))
-				expected, actual = append(expected, 25+int(index)/2), append(actual, slices.Compact(numbers)...)
+			var numbers []int
+			for index := uint32(35); index < 50; index += 2 {
+				numbers = append(numbers, slices.Compact(title.decodeSegment(t, index))...)
 			}
-			require.Len(t, expected, 13)
-			require.Equal(t, expected, actual)
+			require.Equal(t, listNumbers(42, 50), numbers)
+			require.Equal(t, []int{49, 50}, slices.Compact(title.decodeSegment(t, 50)))
 		})
 	}
+}
+
+func TestOrdinaryVideoHasNoSparseEnd(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"ts", "flv"} {
+		data, err := decodeTitleData(probeTitle(t, signal{extension: extension}.generateSource(t)).Manifest)
+		require.NoError(t, err)
+		require.False(t, data.Description.Video.HasSparseEnd, extension)
+	}
+}
+
+func TestReviewFindsAHeldOpenGOPKeyframeInMP4(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateOpenGOPSlides(t, "mp4"))
+	stored, err := title.encodeRun(t, segment.Track360p, 35, 36)
+	require.NoError(t, err)
+	reviewAt := func(index uint32) error {
+		return title.encoder.ReviewSegment(t.Context(), title.newJob(segment.Track360p, index, index+1), stored[0], 2)
+	}
+	require.NoError(t, reviewAt(35))
+	require.ErrorIs(t, reviewAt(39), segment.ErrSuperseded)
 }

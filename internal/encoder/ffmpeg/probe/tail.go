@@ -88,6 +88,7 @@ func scanEnds(
 	return ends, runner.Run(ctx, command, func(output io.Reader) error {
 		lines, isUntimed := bufio.NewScanner(output), slices.Contains(untimedAudioFormats, description.Format)
 		var recorder driftRecorder
+		lastTimes := map[int][]time.Duration{}
 		for lines.Scan() {
 			fields := strings.Split(lines.Text(), ",")
 			index, err := strconv.Atoi(fields[0])
@@ -111,7 +112,20 @@ func scanEnds(
 			if end, exists := ends[index]; !exists || time.Duration(timestamp+duration) > end {
 				ends[index] = time.Duration(timestamp + duration)
 			}
+			times := lastTimes[index]
+			lastTimes[index] = append(times[max(len(times)-media.RecoveryPacketCount, 0):], time.Duration(timestamp))
 		}
+		markSparseEnd(video, lastTimes)
 		return lines.Err()
 	})
+}
+
+// markSparseEnd sets HasSparseEnd of video, which can be nil, from the timestamps of the last packets by stream index.
+func markSparseEnd(video *media.Video, lastTimes map[int][]time.Duration) {
+	if video == nil || video.Codec != "h264" || video.ReorderDepth == 0 {
+		return
+	}
+	const minCount = media.RecoveryPacketCount / 2
+	times := slices.Sorted(slices.Values(lastTimes[video.Index]))
+	video.HasSparseEnd = len(times) < minCount || times[len(times)-1]-times[len(times)-minCount] > video.ComputeRecoveryDuration()
 }
