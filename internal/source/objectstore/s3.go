@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -124,6 +125,7 @@ func (s *s3Store) requestRange(
 		options.Set("If-Match", `"`+object.Revision+`"`)
 	}
 	return retryRequest(ctx, s, object, int(within.Length()), func(ctx context.Context, client attemptClient) ([]byte, error) {
+		startTime := time.Now()
 		body, info, header, err := client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
 		if err != nil {
 			return nil, err
@@ -138,7 +140,11 @@ func (s *s3Store) requestRange(
 		}
 		s.meter.openBodyCount.Add(1)
 		defer s.meter.openBodyCount.Add(-1)
-		return readBody(meteredBody{body, client}, client.isHedge)
+		result, err := readBody(meteredBody{body, client}, client.isHedge)
+		if err == nil {
+			s.meter.recordCompletion(within.Length(), startTime)
+		}
+		return result, err
 	})
 }
 

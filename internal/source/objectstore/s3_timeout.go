@@ -19,13 +19,25 @@ const (
 // transferMeter counts the response bodies of all range requests of a store.
 type transferMeter struct {
 	receivedBytes, openBodyCount atomic.Int64
+	// fastByteSurplus is the size of the responses that were complete within progressInterval, minus that of the later ones.
+	fastByteSurplus atomic.Int64
+}
+
+// recordCompletion adds a complete response, whose request was sent at startTime.
+func (m *transferMeter) recordCompletion(byteCount int64, startTime time.Time) {
+	if time.Since(startTime) > progressInterval {
+		byteCount = -byteCount
+	}
+	m.fastByteSurplus.Add(byteCount)
 }
 
 // isSaturated reports whether intervalBytes, received in one progressInterval, reach minBytesPerSecond
 // in total, but not for each open body. A restart then gains no bandwidth, and discards the received bytes.
-func (m *transferMeter) isSaturated(intervalBytes int64) bool {
+// Hung or throttled bodies look the same, but beside them other responses are fast: fastByteSurplus exceeds startSurplus.
+func (m *transferMeter) isSaturated(intervalBytes, startSurplus int64) bool {
 	const minIntervalBytes = int64(minBytesPerSecond * progressInterval / time.Second)
-	return intervalBytes >= minIntervalBytes && intervalBytes < minIntervalBytes*m.openBodyCount.Load()
+	return intervalBytes >= minIntervalBytes && intervalBytes < minIntervalBytes*m.openBodyCount.Load() &&
+		m.fastByteSurplus.Load() <= startSurplus
 }
 
 // attemptTimer ends one attempt of a request, with its hedges, after timeout. It extends the timeout while the store is
@@ -42,8 +54,9 @@ type attemptTimer struct {
 // startTimeout returns a context whose cause is context.DeadlineExceeded after the timeout.
 func (t *attemptTimer) startTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	startSurplus := t.meter.fastByteSurplus.Load()
 	timer := time.AfterFunc(t.timeout-progressInterval, func() {
-		t.waitForTimeout(ctx)
+		t.waitForTimeout(ctx, startSurplus)
 		cancel(context.DeadlineExceeded)
 	})
 	return ctx, func() {
@@ -53,7 +66,7 @@ func (t *attemptTimer) startTimeout(ctx context.Context) (context.Context, conte
 }
 
 // waitForTimeout must be called one progressInterval before the timeout. It also returns when ctx ends.
-func (t *attemptTimer) waitForTimeout(ctx context.Context) {
+func (t *attemptTimer) waitForTimeout(ctx context.Context, startSurplus int64) {
 	// The next attempt would have twice the timeout.
 	progressTime, retryDeadline := time.Now(), time.Now().Add(progressInterval+2*t.timeout)
 	for {
@@ -68,7 +81,7 @@ func (t *attemptTimer) waitForTimeout(ctx context.Context) {
 				continue
 			}
 		}
-		if !t.meter.isSaturated(t.meter.receivedBytes.Load()-storeBytes) || time.Since(progressTime) >= maxIdleRatio*t.timeout {
+		if !t.meter.isSaturated(t.meter.receivedBytes.Load()-storeBytes, startSurplus) || time.Since(progressTime) >= maxIdleRatio*t.timeout {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -141,4 +142,33 @@ func TestSaturatedStoreRestartsOnlyResponsesThatDoNotEnd(t *testing.T) {
 			require.Less(t, failureTimes[maxAttempts-1], 30*timeout, name)
 		}
 	})
+}
+
+func TestHungOrThrottledBodiesDelayNoRetryBesideFastResponses(t *testing.T) {
+	const slowBodyCount, byteCount, timeout = 100, minBytesPerSecond, firstAttemptTimeout + time.Second
+	for _, slowBytesPerRead := range []int{0, 10_000} {
+		runWithPacedStore(t, func(request *http.Request, _ int) (int, error) {
+			switch {
+			case strings.HasSuffix(request.URL.Path, "stalled"):
+				return 0, wait.Sleep(request.Context(), time.Hour)
+			case strings.HasSuffix(request.URL.Path, "slow"):
+				return slowBytesPerRead, wait.Sleep(request.Context(), 100*time.Millisecond)
+			}
+			return byteCount, wait.Sleep(request.Context(), 100*time.Millisecond)
+		}, func(t *testing.T, store Store) {
+			ctx, cancel := context.WithCancel(t.Context())
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			defer cancel()
+			for _, name := range append(slices.Repeat([]string{"slow"}, slowBodyCount), "fast") {
+				requests.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = scanObject(ctx, store, name, byteCount)
+					}
+				})
+			}
+			failureTimes, _ := scanObject(ctx, store, "stalled", byteCount)
+			require.Equal(t, timeout, failureTimes[0], "slowBytesPerRead %d", slowBytesPerRead)
+		})
+	}
 }
