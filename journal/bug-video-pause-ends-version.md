@@ -1,12 +1,15 @@
-# A pause of the video in a large MPEG-TS ends the version (open)
+# A pause of the video in a large MPEG-TS ended the version
 
 **Found by** an independent tester (a model) of clients. 97a6821 had no video track for this source.
 
-**Symptom.** The first segment request of an intact slide lecture answers 410. The next version, from a full probe, played the six segments that were checked rightly.
+**Symptom.** The first segment request of an intact slide lecture answered 410. The next version, from a full probe, played rightly.
 
-**Cause,** from reading the code. `findSpans` takes the audio as its reference if the first 512 KiB have no video. `WatchJumps` always takes the video,
-so it reports a jump that the full probe does not remove.
+**Cause.** x264's look-ahead stored the frames around a pause together. `isPause` consults the other streams only if the search has seen one.
+The probe's search had, but that of `WatchJumps` had read only video, so it took the pause for a jump. The first guess, that the two
+use different reference streams, was not the cause.
 
-**No fix was tried.** A watcher that reports fewer jumps could miss a real one, which gives wrong frames instead of one needless version.
+**Fix.** The watcher's search starts with the streams of the title's description.
 
-**Test.** `video_pause_ends_version` is expected to fail. It only reports, because the position of the frames depends on the threads of x264.
+**Cost.** At a gap of the video, a job can read up to 16 MiB on each side, as the probe does. Not measured.
+
+**Test.** `TestWatchJumpsDistinguishesAPauseOfAdjacentVideoPackets`. The tester's script passes too.

@@ -100,6 +100,9 @@ func (w *jumpWatcher) checkJump(before, after header) error {
 	}
 	s := newLayoutSearch(w.source, w.description)
 	s.referenceID, s.spans = w.referenceID, []Span{{}}
+	for _, stream := range w.description.ListMediaStreams() {
+		s.firstOffsets[stream.ID] = stream.StartOffset // isPause reads further only in a source with several streams.
+	}
 	if err := s.scanRange(before, after); err != nil || len(s.spans) == 1 {
 		return err
 	}
