@@ -81,7 +81,8 @@ func (t *attemptTimer) waitForTimeout(ctx context.Context, startSurplus int64) {
 				continue
 			}
 		}
-		if !t.meter.isSaturated(t.meter.receivedBytes.Load()-storeBytes, startSurplus) || time.Since(progressTime) >= maxIdleRatio*t.timeout {
+		if !t.meter.isSaturated(t.meter.receivedBytes.Load()-storeBytes, startSurplus) ||
+			time.Since(progressTime) >= maxIdleRatio*t.timeout {
 			return
 		}
 	}
