@@ -64,6 +64,7 @@ The testers are models. The [README](../README.md#known-issues) lists the open b
 | [source-changes](source-changes.md) | Changed, deleted and unreachable sources |
 | [source-chunk-manifest](source-chunk-manifest.md) | The manifest of a chunked title |
 | [source-range-reads](source-range-reads.md) | Range reads of encrypted sources |
+| [source-read-ratio](source-read-ratio.md) | Source bytes read, against 97a6821 |
 | [split-encodes](split-encodes.md) | Splitting urgent segments across workers |
 | [stock-players](stock-players.md) | Estimating the playhead of a stock player |
 | [store-copies](store-copies.md) | Whole copies or erasure coding |

@@ -11,7 +11,7 @@ A process that lacks CPU time or memory has a runnable thread, or one that waits
 A process that reads its source itself, as for a container without an index, is checked while no read of that source is in progress.
 
 **Still open.** A process that loops looks like a slow encode, or a decode from the start of a long title, so only a hedge or the timeout
-ends it. A shorter timeout would fail those. The same holds for every hang on a system without procfs.
+ends it. A shorter timeout would fail those, so no fix was tried. The same holds for every hang on a system without procfs.
 
 **Cost.** Two reads of procfs a second for each thread of a process that the worker waits for.
 

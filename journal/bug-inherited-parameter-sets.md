@@ -2,6 +2,7 @@
 
 Found by independent testers (models) of leads. A seek past such a change had status 200 and 15 dB: in sealed titles over 8 MiB, in MPEG-TS
 and FLV over 32 MB, while an audit ran, and for good after its worker died. A missing chunk could also hide the change from an audit, which then passed.
+Their scripts were `inherited_pps_in_sealed_title`, `inherited_pps_without_index`, `inherited_pps_during_audit` and `inherited_pps_after_audit_crash`.
 
 **Cause.** [Only cheap sources were searched](inherited-parameter-sets.md), the audit was a goroutine that no job knew of, and it ignored failed reads.
 

@@ -29,13 +29,15 @@ At ba66f2e they passed the seeds 41000 to 41199, and 41000 to 41099 of both othe
 
 ## Open
 
-Each has a row in the README, and a test in internal/encoder/ffmpeg/known_bugs_media_test.go.
+Each has a row in the README, which names a test.
 
 | Limit | Why it stays |
 |---|---|
 | Silence that an earlier release stored for a chunk that is now lost | The readable bytes do not hold the answer |
-| Samples of a review, of an MPEG stream or of frame rates miss something; displaced Matroska audio | A fix needs a read of the whole source. Not attempted |
-| An orientation message before an open GOP | A fix needs an unbounded search backwards. Not attempted |
+| Samples of a review miss a defect | A fix needs a read of the whole source. Not attempted |
+| Samples of frame rates miss a faster passage | [A fix was undone](bug-sampled-probe-misses-jumps-and-rates.md) |
+| Displaced Matroska audio | [Narrowed](bug-matroska-displaced-audio.md) |
+| An orientation message before an open GOP | [Narrowed](bug-open-gop-loses-orientation.md) |
 
 ## Further inputs
 

@@ -21,14 +21,14 @@ A row with "simulated" has a new run. All others rest on the linked records, or 
 
 ## Open, with a row in the README
 
-The tests in bold are new. The linked files and [bug-costly-segments-run-whole](bug-costly-segments-run-whole.md) have the attempts at them.
+The linked files and [bug-costly-segments-run-whole](bug-costly-segments-run-whole.md) have the attempts at them.
 
 | Miss | Expected failure |
 |---|---|
 | Late segments at the start of the headline runs, and with the `resident` model. The five with 64 MiB chunks and the five with 1% of S3 requests faulty were in the first 15 s too | `TestNoSegmentIsLateWhileAllViewersArrive` |
-| Late segments at 89%: on 800 workers, around restarts of three roles, or with 10% of the workers paused at 80% | **`TestNoSegmentIsLateJustBelowCapacity`**. Simulated on 100 workers, three seeds have 8, 1 and 1 without a fault, and 1, 0 and 0 with the pause. With `--hardware fake` they have 1, 0 and 3 with the restarts, and none without. [Attempts](taking-over-parts.md) |
-| Small clusters | **`TestNoSegmentIsLateOnFourWorkers`**. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
-| Three workers under overload | **`TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`**. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
+| Late segments at 89%: on 800 workers, around restarts of three roles, or with 10% of the workers paused at 80% | `TestNoSegmentIsLateJustBelowCapacity`. Simulated on 100 workers, three seeds have 8, 1 and 1 without a fault, and 1, 0 and 0 with the pause. With `--hardware fake` they have 1, 0 and 3 with the restarts, and none without. [Attempts](taking-over-parts.md) |
+| Small clusters | `TestNoSegmentIsLateOnFourWorkers`. Simulated, 3 of 6 traces have a late wait on 3 workers, 5 of 6 on 4, and 0 of 4 on 16 at up to 70%. [Attempts](admission-real-video.md) |
+| Three workers under overload | `TestOverloadOfThreeWorkersDoesNotStallPlayingViewers`. Simulated, 4 of 12 traces rebuffer 1.4 to 1.7%. [Attempts](bug-costly-title-overloads-small-cluster.md) |
 | A store leader that cannot receive | [`TestLeaderThatCannotReceiveCausesNoLatePublish`](bug-leader-cannot-receive.md) |
 | Long GOPs | `TestNoSegmentOfALongGOPIsLateBelowCapacity` |
 | Four of nine store nodes die under full load | `four_dead_store_nodes` |
@@ -36,7 +36,7 @@ The tests in bold are new. The linked files and [bug-costly-segments-run-whole](
 | Mild overload, and a ramp that is admitted up to 106% | See [bug-mild-overload](bug-mild-overload.md) |
 | Stock players without CMCD | `TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity` |
 | Workers that cannot reach each other | `TestAJoinLeavesTimeToReplaceThePartOfAnUnreachableWorker` |
-| A source comparison delays its own title's next segment | **`TestSlowComparisonMakesNoSegmentOfItsTitleLate`**. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. No fix was tried: an earlier publish could mix two contents in one version. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
+| A source comparison delays its own title's next segment | `TestSlowComparisonMakesNoSegmentOfItsTitleLate`. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. No fix was tried: an earlier publish could mix two contents in one version. [Other titles no longer wait](bug-source-comparison-stalls-other-titles.md) |
 | Replacements in an original are not split | `long_replacement_is_late` |
 | A stock player gets 410 after a late change of parameter sets | `inherited_pps_before_audit`: the new version is what ends the wrong frames |
 

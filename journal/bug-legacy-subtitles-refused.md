@@ -10,7 +10,7 @@
 **Cost.** A job that meets such a packet reads the subtitles of 120 s more. Other jobs read no more.
 
 **Open.** The tester's stream has one accented cue and no language, and fits both Italian and Czech, so its segment still answers 422.
-A guess would be stored for good. A warning instead of the track needs a probe that reads every subtitle packet of every title.
+A guess would be stored for good. A warning instead of the track needs a probe that reads every subtitle packet of every title, which was not tried.
 `TestEmbeddedSubtitlesInAnAmbiguousEncodingPlayOrHaveNoTrack` is expected to fail.
 
 **Tests.** `TestFrequentForeignNameDoesNotHideTheTaggedLanguage`, `TestEmbeddedSubtitlesInALegacyEncodingAreDecoded`, `TestLegacyPacketEndsAtItsTerminator`.

@@ -7,5 +7,5 @@
   16 KiB went to the same node, for 60 s.
 - **Fix:** a retry goes to the coordinator with the fewest failed attempts of that publish.
 - **Result:** no title fails or is late in the tester's two variants, or in its control.
-- **Cost:** while such a fault lasts, the publishes that start at that node wait once for the resend delay of about 0.1 s. `status` still does not name the cut.
+- **Cost:** while such a fault lasts, the publishes that start at that node wait once for the resend delay of about 0.1 s. `status` [names the cut](bug-status-misreports-cut-links.md) since a later fix.
 - **Test:** `TestSmallPublishLeavesACoordinatorThatReachesTooFewNodes`.

@@ -20,3 +20,4 @@ it stays until the chunk returns or the title is purged: see bug-known-limits-of
 **Cost.** A version with one wrong segment ends even if its source cannot be probed again, so its right segments stop playing too.
 
 **Tests.** `TestReviewThatLacksAChunkStillFindsAWrongSegment`, `TestReviewFindsSilenceOfAStillImageBesideAMissingChunk`.
+`TestReviewFindsSilenceWhoseAudioIsInAMissingChunk` is expected to fail.

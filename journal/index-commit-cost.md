@@ -54,7 +54,7 @@ whole earlier commit.
   goroutines waited on one context's `Done` channel, which is one lock. A context each gave 91,000 to 111,000/s.
 - An idle commit takes 13 to 16 ms where the added delays account for 9 ms (forward to the leader, replicate, sync, learn
   of the commit). Timer rounding in the benchmark was the suspect, but exact sleeps saved only 1 ms. With no added delay a
-  commit takes 3 to 4 ms on this machine, which is the rest.
+  commit takes 3 to 4 ms on that VM, which is the rest.
 - Only `Commit` seemed worth tuning. On real machines, touching 50,000 watched titles at once held the serial apply step for
   1.9 s, of which 1.3 s looked for tombstones: a filter of titles cannot exclude the tombstone of a title that has entries.
   `TouchTitle` no longer looks, and the store paces its touches.

@@ -20,7 +20,7 @@ At 60,000 claims/s, 8 cores allow 133 microseconds per claim. A profile of one o
 | System calls | 29 |
 | gRPC, protocol buffers, the Go scheduler and the collector | about 50 |
 
-With one message each way, the floor on this machine is about 45 microseconds, or 2.7 cores. The tier uses 6.
+With one message each way, the floor on the measured machine is about 45 microseconds, or 2.7 cores. The tier uses 6.
 
 ## What was tried
 
