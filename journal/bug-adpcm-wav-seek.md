@@ -11,6 +11,6 @@ even a correct byte rate is rounded, which adds up to tenths of a second over ho
 
 **Rejected.** Patching the byte rate in the proxied header, for the same rounding.
 
-**Cost.** A job reads and decodes everything before its segments. Not timed.
+**Cost.** A job reads and decodes everything before its segments. A seek in a long title [is late](bug-decode-from-start-is-late.md).
 
 **Test.** TestSeekInADPCMPlaysItsOwnTime, which also shows that AIFF and CAF seek correctly.
