@@ -253,7 +253,9 @@ func TestBadFollowerIsLeftOutQuicklyAndIncludedAgain(t *testing.T) {
 		f.measurePhase("restored", 4*time.Second)
 		assert.Zero(t, f.measurePhase("included", time.Second).commitCounts[fullDataShardCount-1])
 		host.pauseLinks() // The recodes of the earlier phases are still running.
-		assert.Less(t, f.measurePhase("paused", 3*time.Second).getLatency(100), maxTimelyLatency)
+		paused := f.measurePhase("paused", 3*time.Second)
+		assert.Less(t, paused.getLatency(100), maxTimelyLatency)
+		assert.Less(t, paused.getLatency(50), 150*time.Millisecond, "the recodes have stopped")
 	})
 }
 

@@ -36,6 +36,8 @@ const (
 	maxTierOutage = time.Minute
 )
 
+var errNodeUnavailable = errors.New("an active node is unavailable")
+
 type defect uint8
 
 const (
@@ -160,8 +162,16 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 	}
 	p.repairs.Go(func() error {
 		defer p.bytesInFlight.Release(int64(entry.Size))
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		if found == wastedSpace {
+			go func() { cancel(p.waitForUnavailableNode(ctx)) }()
+		}
 		err := p.repairEntry(ctx, entry, found)
-		if err != nil {
+		if err != nil && errors.Is(context.Cause(ctx), errNodeUnavailable) {
+			p.deferRepair(entry.Key, found)
+			return nil
+		} else if err != nil {
 			p.failedCount.Inc()
 			p.hasDestroyedEntries.CompareAndSwap(false, errors.Is(err, model.ErrDestroyed))
 			if errors.Is(err, model.ErrFull) {
@@ -171,6 +181,22 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 		}
 		return err
 	})
+}
+
+// waitForUnavailableNode returns errNodeUnavailable once an active node is. A recode that only saves space would then
+// be degraded again, and would compete with the publishes that repeat their shards.
+func (p *pass) waitForUnavailableNode(ctx context.Context) error {
+	for {
+		view := p.Writer.Pool.GetView()
+		if p.policy.Active&^view.GetAvailable() != 0 {
+			return errNodeUnavailable
+		}
+		select {
+		case <-view.Outdated:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // reportLackOfSpace updates the node's state at once, because a pass can take hours.
