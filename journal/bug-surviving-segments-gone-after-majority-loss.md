@@ -10,7 +10,8 @@ and a gateway also accepts their last generation of the current revision. A rebu
 
 **P5, in the checker.** It took the start of `purge --unreadable` for the end of the series, which the command committed 0.6 s later. Two probes got a
 version in between, and their 410 counted as violations. Such a version now counts as ended, but only if its title has another version after the repair,
-and its request started less than 1 s after the first response with a version of the new series. All other versions are checked as before.
+and its request started less than 1 s after both the end of that command and the first response with a version of the new series. All other versions are checked as before.
+A tester (a model) found that the bound by the command was missing at first, which excused the versions of a series that no command had ended.
 
 **Cost.** Four bytes for each ended series in a watch response. A gateway checks the source's revision for each such rebuild.
 

@@ -40,6 +40,8 @@ var (
 type operation struct {
 	// acceptsLoss is set if most disks are destroyed.
 	acceptsLoss bool
+	// acceptanceEnd is the history time at which the command that accepts the loss returned, or 0.
+	acceptanceEnd float64
 	// isOutage is set if the action has stopped more store nodes than P4 tolerates.
 	isOutage bool
 	purge    history.Purge
@@ -68,10 +70,14 @@ func (r *run) logOperator(at time.Time, format string, arguments ...any) {
 
 // runOperatorCommand also collects the title versions that the operator has purged on purpose.
 func (i *injection) runOperatorCommand(ctx context.Context, arguments ...string) error {
-	if i.acceptsLoss && slices.Contains(arguments, "--unreadable") && i.restore.Restore.AcceptanceTime == 0 {
+	isAcceptance := i.acceptsLoss && slices.Contains(arguments, "--unreadable") && i.restore.Restore.AcceptanceTime == 0
+	if isAcceptance {
 		i.restore.Restore.AcceptanceTime = history.NewIntervalSince(time.Now()).Start
 	}
 	output, err := i.runCommand(ctx, arguments...)
+	if isAcceptance {
+		i.acceptanceEnd = history.NewIntervalSince(time.Now()).Start
+	}
 	if arguments[0] == "purge" && (i.acceptsLoss || arguments[1] != "--unreadable") {
 		for _, match := range purgedVersionPattern.FindAllStringSubmatch(output, -1) {
 			i.purge.Titles, i.purge.Versions = append(i.purge.Titles, match[1]), append(i.purge.Versions, match[2])

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"path"
 	"slices"
@@ -74,7 +73,7 @@ func (i *injection) recordIssueTimes() error {
 		}
 	}
 	var err error
-	restore.ConcurrentVersions, err = listConcurrentVersions(later, i.waitForCurrentVersion)
+	restore.ConcurrentVersions, err = listConcurrentVersions(later, i.acceptanceEnd, i.waitForCurrentVersion)
 	return err
 }
 
@@ -90,11 +89,13 @@ func (i *injection) waitForCurrentVersion(titleID string) (string, error) {
 }
 
 // listConcurrentVersions returns those of issued that belong to the series that a loss has ended. Such a version is no longer
-// current, and its request started less than settleTime after the first response with a version that is.
-func listConcurrentVersions(issued []issuedVersion, getCurrentVersion func(titleID string) (string, error)) ([]string, error) {
+// current, and its request started less than settleTime after both acceptanceEnd and the first response with a version that is.
+func listConcurrentVersions(
+	issued []issuedVersion, acceptanceEnd float64, getCurrentVersion func(titleID string) (string, error),
+) ([]string, error) {
 	slices.SortFunc(issued, func(left, right issuedVersion) int { return cmp.Compare(left.request.Start, right.request.Start) })
 	var concurrent []string
-	cutoff := math.Inf(1)
+	cutoff := acceptanceEnd + settleTime.Seconds()
 	for _, candidate := range issued {
 		if candidate.request.Start >= cutoff {
 			break
