@@ -158,6 +158,9 @@ func (t *leaseTable) revokeLease(held *lease, end uint32) {
 func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	offset := slices.IndexFunc(sender.leases, func(held *lease) bool { return held.ID == outcome.ID })
 	t.statistics.recordEncodeTime(outcome)
+	if outcome.Kind == claim.Encoded {
+		sender.hasOverdueEncode = false // The store's ready event can have ended the lease already.
+	}
 	if offset < 0 {
 		return
 	}
@@ -186,7 +189,6 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
-	held.holder.hasOverdueEncode = false
 	if held.partOffset == 0 && t.selectCostSample(held, outcome) {
 		if !held.track.hasCostSample() {
 			t.titles.scheduleRescan(held.track.title, t.now)

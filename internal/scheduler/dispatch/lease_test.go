@@ -61,12 +61,13 @@ func TestAStalledTitleLeavesHedgesForOtherTitles(t *testing.T) {
 	requireClaims(t, "b:199", h.advanceTime(10*time.Second, reportSlots))
 }
 
+func (h *schedulerHarness) reportStall(id dispatch.WorkerID) []claim.Claim {
+	return h.sendReport(id, claim.Report{Slots: claim.Slots{claim.IdleSlack}, SourceStall: "no answer"})
+}
+
 func TestAHedgeLeavesTheWorkersWhoseSourceStalls(t *testing.T) {
 	h, _ := claimLastSegment(t)
-	reportStall := func(id dispatch.WorkerID) []claim.Claim {
-		return h.sendReport(id, claim.Report{Slots: claim.Slots{claim.IdleSlack}, SourceStall: "no answer"})
-	}
-	reportStalls := func() []claim.Claim { return slices.Concat(reportStall(1), reportStall(2)) }
+	reportStalls := func() []claim.Claim { return slices.Concat(h.reportStall(1), h.reportStall(2)) }
 	requireClaims(t, "a:199", h.advanceTime(10*time.Second, reportStalls))
 	replacement := requireClaims(t, "a:199", h.advanceTime(10*time.Second, func() []claim.Claim {
 		return append(h.reportSlots(3, time.Minute), reportStalls()...)
@@ -82,6 +83,19 @@ func TestAHedgeAvoidsAWorkerWhoseOwnEncodeIsOverdue(t *testing.T) {
 		return slices.Concat(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack), h.reportSlots(3, time.Minute))
 	})
 	require.EqualValues(t, 3, h.holders[hedges[0].ID])
+}
+
+func TestAnEncodeThatIsReportedAfterItsReadyEventRestoresItsWorkerForHedges(t *testing.T) {
+	h, slow := claimLastSegment(t)
+	require.Empty(t, h.advanceTime(4*time.Second, func() []claim.Claim { return h.reportSlots(1, 0) }))
+	h.reportOutcome(slow, claim.Outcome{Kind: claim.Published})
+	h.reportOutcome(slow, claim.Outcome{Kind: claim.Encoded})
+	h.reportStall(2)
+	requireClaims(t, "b:199", h.stateDemand(2, newDemand("b", segmentCount-1, 1)))
+	hedges := h.advanceTime(4*time.Second, func() []claim.Claim {
+		return slices.Concat(h.reportStall(2), h.reportStall(3), h.reportSlots(1, time.Minute))
+	})
+	require.EqualValues(t, 1, h.holders[hedges[0].ID])
 }
 
 func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
