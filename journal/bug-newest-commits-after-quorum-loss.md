@@ -14,6 +14,8 @@ A read barrier waits only behind a command. A node of an earlier release counts 
 **A leader that outlives its followers.** At first a node without a leader applied all committed entries. A tester (a model) killed both followers of three, and the leader 3 s later.
 It had stepped down and answered the waiting publishes, so 1 to 3 served segments answered 503 once the followers had restarted. Such a node now applies unstable entries only if a change of
 the members may be among them, because Raft starts no election before that is applied. It learns the synced commit indexes from polls and pre-votes.
+One of 1,400 random schedules then made Raft panic: with checkpoints of a few KiB, the log was compacted into a batch that Raft still counted as unapplied.
+Compaction now waits for Raft's applied index: `TestCompactionKeepsAPartlyAppliedBatch`.
 
 **Open.** The window remains with nodes of an earlier release, which neither sync nor report their commit index at once, so no fix on the new nodes exists.
 It also remains for a pending change of the members, and for a recovering node of four or more, which must apply what one peer knows to be committed. No fix was tried for those two.

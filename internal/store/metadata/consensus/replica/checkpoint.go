@@ -43,11 +43,17 @@ func (r *Replica) startCheckpoint() {
 		compactedIndex := r.Storage.Log.GetMetadata().Compacted.Index
 		if previous.deferredCount < maxDeferredCompactions && r.isRetained(compactedIndex, previous.position.Index) {
 			next.deferredCount = previous.deferredCount + 1
-		} else if previous.position.Index > compactedIndex {
+		} else if previous.position.Index > compactedIndex && r.isAppliedInRaft(previous.position.Index) {
 			r.writer.next.CompactThrough = previous.position
 		}
 		r.writer.addCallback(func() { r.checkpoint = next })
 	})
+}
+
+// isAppliedInRaft is false while Raft may read the entry at logIndex before a campaign. Raft counts a batch as applied
+// only once all of it is, and the index can hold its stable part earlier.
+func (r *Replica) isAppliedInRaft(logIndex uint64) bool {
+	return r.voter == nil || logIndex <= r.voter.raft.BasicStatus().Applied
 }
 
 // isRetained reports whether a recovering peer will resume copying the log in [startIndex, endIndex).
