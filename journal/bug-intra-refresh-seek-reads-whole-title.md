@@ -17,7 +17,7 @@ packets that it reads anyway: those of the search for parameter sets in MP4 and 
 the options (MP4 and MPEG-TS, whole and cut, with B-frames and slices), four segments each decoded to the same pixels as those of a sequential decode.
 No stream of another encoder was at hand, so for those the fix relies on the message. The conformance stream CI1_FT_B has none.
 
-**Open.** The symptom stays for a recovery point that is inexact or is not among those packets, and in other containers. A longer search would delay the probe of every title with long GOPs.
+**Open.** The symptom stays with B-frames, for which [the fix was undone](bug-intra-refresh-seek-gives-wrong-frames.md). It also stays for a recovery point that is inexact or is not among those packets, and in other containers. A longer search would delay the probe of every title with long GOPs.
 
 **Tests.** `TestSeekInIntraRefreshReadsOnlyNearbyPackets`, `TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets`.
 `TestSeekInUnindexedIntraRefreshWithALongPeriodReadsOnlyNearbyPackets` is expected to fail.

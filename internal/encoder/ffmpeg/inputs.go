@@ -189,22 +189,22 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 	return r.buildVideoInput(reader, excerpt, timeRange, inheritsSets), nil
 }
 
-// extendOpenGOP returns an excerpt with at least media.RecoveryPacketCount packets, or one that starts with an IDR picture.
+// extendOpenGOP returns an excerpt with media.RecoveryPacketCount packets after its recovery, or one that starts with an IDR.
 // A short timeRange grows forwards, or backwards at the end of the stream, and every packet is then decoded.
 func (r *titleReader) extendOpenGOP(
 	reader *container.Reader, excerpt *container.Excerpt, timeRange *media.TimeRange,
 ) (_ *container.Excerpt, err error) {
 	video := r.data.Description.Video
 	start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
-	if start+4*duration <= min(timeRange.End, video.End) && len(excerpt.Samples) >= 4*media.RecoveryPacketCount {
+	minCount := media.RecoveryPacketCount + video.RefreshFrameCount
+	if start+4*duration <= min(timeRange.End, video.End) && len(excerpt.Samples) >= max(4*media.RecoveryPacketCount, minCount) {
 		return excerpt, nil
 	}
 	for ; ; duration *= 2 { // Frames can last longer than the nominal duration.
 		timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
 		excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, *timeRange)
 		coversVideo := timeRange.Start <= video.Start && timeRange.End >= video.End
-		if err != nil || len(excerpt.Samples) >= media.RecoveryPacketCount || coversVideo ||
-			startsWithIDR(reader, excerpt, video.NALLengthSize) {
+		if err != nil || len(excerpt.Samples) >= minCount || coversVideo || startsWithIDR(reader, excerpt, video.NALLengthSize) {
 			return excerpt, err
 		}
 	}
