@@ -197,3 +197,11 @@ func TestOpenGOPsWithTheirOwnMessagesNeedNoFullProbe(t *testing.T) {
 		title.encodeTrack(t, segment.Track360p, 1)
 	}
 }
+
+func TestReorderedAVIWithOrientationMessagesPlays(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "avi", "%s -t 8 -c:v libx264 -x264-params keyint=25:scenecut=0:bframes=2 "+
+		"-bsf:v h264_metadata=display_orientation=insert:rotate=180", markerInput))
+	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
+	expectSymptom(t, isDamage(err), "segment 0 is refused: %v", err)
+}
