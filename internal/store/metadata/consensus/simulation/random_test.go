@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 var (
@@ -78,4 +80,13 @@ func TestSeedDeterminesEveryMessage(t *testing.T) {
 func TestCompactionKeepsAPartlyAppliedBatch(t *testing.T) {
 	_, violation := simulate(1372, 3, discardLogger, runRandomFaults)
 	require.NoError(t, violation)
+}
+
+// In this schedule, a node that missed a restore loses its index. Its log has the position of the snapshot that replaces it.
+func TestAbandonedLogWithoutItsIndexIsNotApplied(t *testing.T) {
+	_, violation := simulateRandomFaults(2744, discardLogger)
+	if violation != nil {
+		require.ErrorContains(t, violation, "applied a second log entry")
+	}
+	knownbug.Report(t, violation) // A change of the protocol can change the schedule.
 }

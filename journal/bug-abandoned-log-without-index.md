@@ -1,0 +1,10 @@
+# Open: a node that missed a restore and lost its index spreads abandoned log entries
+
+- **Found by** a developer (a model), in the consensus simulation: seed 2744, one of 3,200 schedules. It was not tried on real processes.
+- **Symptom:** a recovering node, which had been removed, applied another entry 109 than the members.
+- **Cause:** only the index records a node's history. Node 2 missed a restore, and lost its index but not its log, so no peer refused it. It copied a snapshot at
+  index 108 of term 5. The restored store had reused that term, so `Storage.AlignUpdate` found the position in the abandoned log, and kept the entries
+  after it as committed. Node 2 then served them to the recovering node, and would apply them itself.
+- **No fix was tried.** A term does not identify an entry across a restore. Discarding the log with a lost index would discard acknowledged entries,
+  so the log needs a record of its history, or terms must not repeat after a restore.
+- **Test:** `TestAbandonedLogWithoutItsIndexIsNotApplied`, an expected failure.
