@@ -256,7 +256,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
-        isolated: {type: boolean, description: This gateway is cut off from the store or the schedulers. Another gateway can succeed at once.}
+        isolated: {type: boolean, description: "This gateway is cut off from the store, the schedulers, the workers or the source. Another gateway can succeed at once."}
         waiting: {type: boolean, description: The session waits for capacity. The response to its demand tells when that ends.}
         code:
           type: string
