@@ -11,7 +11,9 @@ later ones.
 shorter log. Rotating the first write-ahead log would have left the last block open. Larger stores copy a dropped tail from a
 peer.
 
-**Cost:** One unsynced 12-byte write for each log sync of a one-node store; not measured. After a power loss the marker can
-be as old as the kernel's write-back, and damage within that last part still looks torn.
+**After a power loss:** At first the marker was not synced, so it could be as old as the kernel's write-back, and damage to the
+entries after it still looked torn. It is now synced before the entries are acknowledged.
 
-**Test:** `TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries`.
+**Cost:** A 12-byte write and a second sync for each log sync of a one-node store; not measured. Larger stores have no marker.
+
+**Test:** `TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries`, after a kill and after a power loss on a simulated disk.

@@ -9,11 +9,13 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dimora/playhead/internal/store/metadata/database"
 )
 
 // Pebble takes damage near the end of its write-ahead log for a torn write, and drops the synced records after it. The
 // end marker tells the two apart. It holds Metadata.AppendedBytes and is written after each sync, so it is never
-// ahead of an intact log. It needs no sync of its own.
+// ahead of an intact log. It is synced too, so that it covers every acknowledged entry after a power loss.
 const endMarkerName = "synced-end.v1"
 
 func encodeEndMarker(appendedBytes uint64) []byte {
@@ -35,6 +37,7 @@ func (l *Log) EnableEndMarker() (err error) {
 		return err
 	}
 	l.writeEndMarker(appendedBytes)
+	_ = database.SyncParent(l.config.FS, path) // See writeEndMarker.
 	return nil
 }
 
@@ -58,5 +61,6 @@ func readEndMarker(disk vfs.FS, path string) (appendedBytes uint64, err error) {
 func (l *Log) writeEndMarker(appendedBytes uint64) {
 	if l.endMarker != nil {
 		_, _ = l.endMarker.WriteAt(encodeEndMarker(appendedBytes), 0)
+		_ = l.endMarker.SyncData()
 	}
 }

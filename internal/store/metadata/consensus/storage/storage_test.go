@@ -121,6 +121,12 @@ func TestAbandonedDirectoryOpensOnlyWithoutItsMarker(t *testing.T) {
 }
 
 func TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries(t *testing.T) {
+	t.Run("kill", func(t *testing.T) { checkFlippedBitsAfterCrash(t, 100) })
+	t.Run("power loss", func(t *testing.T) { checkFlippedBitsAfterCrash(t, 0) })
+}
+
+// checkFlippedBitsAfterCrash damages the log of a one-node store whose crash has kept unsyncedDataPercent of the unsynced writes.
+func checkFlippedBitsAfterCrash(t *testing.T, unsyncedDataPercent int) {
 	const entryCount = 20
 	disk := vfs.NewCrashableMem()
 	config := storage.Config{ID: 1, FS: disk, Directory: "/data", Logger: slog.New(slog.DiscardHandler), IsOnlyNode: true}
@@ -130,7 +136,7 @@ func TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries(t *testing.T) {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(offset + 1)}
 		require.NoError(t, opened.Log.Save(raftlog.Update{Entries: []*raftpb.Entry{entry}}))
 	}
-	killed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
+	killed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedDataPercent, RNG: rand.New(rand.NewPCG(1, 0))})
 	require.NoError(t, opened.Close())
 	detectedCount := 0
 	for offset := 0; ; offset += 97 {
