@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -151,6 +154,72 @@ func TestMajorityServesItsNewestCommitsAfterAQuorumLoss(t *testing.T) {
 	waitForStatusOK(t, cluster.Gateways[0]+"/v1/status")
 	waitForStatusText(t, cluster, "declare-lost 3")
 	require.Equal(t, expected, sendRequest(t, http.MethodGet, cluster.Gateways[0]+segmentPath, nil).Body)
+}
+
+// startColdFetches requests consecutive segments of titleCount titles. stopFetches returns the bodies that were served, by path.
+func startColdFetches(t *testing.T, cluster *localcluster.Cluster, titleCount int) (stopFetches func() map[string][]byte) {
+	t.Helper()
+	var (
+		fetches sync.WaitGroup
+		mutex   sync.Mutex
+	)
+	gateway, bodies := &client.Client{BaseURL: cluster.Gateways[0]}, map[string][]byte{}
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(fetches.Wait)
+	for number := range titleCount {
+		firstPath, firstBody := fetchCurrentSegment(t, cluster, fmt.Sprint("synthetic-", number), 0)
+		formatPath := func(index int) string { return fmt.Sprintf("%s/%d.m4s", path.Dir(firstPath), index) }
+		fetches.Go(func() {
+			for index, body := 0, firstBody; ; index++ {
+				mutex.Lock()
+				bodies[formatPath(index)] = body
+				mutex.Unlock()
+				next, err := gateway.GetSegment(ctx, client.SegmentRequest{URL: formatPath(index + 1)})
+				if err != nil {
+					return
+				}
+				body = next.Data
+			}
+		})
+	}
+	return func() map[string][]byte {
+		cancel()
+		fetches.Wait()
+		return bodies
+	}
+}
+
+// The followers crash while commits are in progress, so that the leader knows of commits that they do not.
+func TestFollowersServeTheNewestCommitsOfALeaderThatOutlivedThem(t *testing.T) {
+	t.Parallel()
+	arguments := buildFakeArguments("--restart=false", "--fake-segment-bytes=4000", "--fake-cost=1ms", "--worker-slots=4")
+	cluster := startCluster(t, arguments...)
+	stopFetches := startColdFetches(t, cluster, 24)
+	time.Sleep(time.Second) // All fetches reach their steady rate.
+	status, err := (&client.Client{BaseURL: cluster.Gateways[0]}).GetStatus(t.Context())
+	require.NoError(t, err)
+	// Without a leader in the status, any majority must serve the segments too.
+	leaderIndex := max(slices.IndexFunc(status.Store.Members, func(member client.StoreMember) bool { return member.IsLeader }), 0)
+	followers := slices.Delete(slices.Clone(storeNames), leaderIndex, leaderIndex+1)
+	for _, name := range followers {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	time.Sleep(3 * time.Second) // The leader steps down.
+	bodies := stopFetches()
+	for _, name := range []string{storeNames[leaderIndex], "gateway-0"} {
+		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
+	}
+	for _, name := range append(followers, "gateway-0") {
+		_, err := cluster.StartNode(name)
+		require.NoError(t, err)
+	}
+	waitForStatusOK(t, cluster.Gateways[0]+"/v1/status")
+	waitForStatusText(t, cluster, fmt.Sprint("declare-lost ", leaderIndex+1))
+	for segmentPath, expected := range bodies {
+		actual := sendRequest(t, http.MethodGet, cluster.Gateways[0]+segmentPath, nil)
+		require.Equal(t, http.StatusOK, actual.Status, "%s: %.200s", segmentPath, actual.Body)
+		require.Equal(t, expected, actual.Body, segmentPath)
+	}
 }
 
 func TestWorkerAndGatewayStartWhileTheStoreServesOnlyReads(t *testing.T) {

@@ -25,4 +25,5 @@ and at 200 commits/s with round trips and syncs of 3 ms, the median rose from 13
 
 **Tests.** `TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash` and `TestMajorityServesTheEntriesOfALeaderThatOutlivedIt` in the simulation,
 which fail without their fixes. `TestMajorityOfAnEarlierReleaseServesTheNewestEntries` is an expected failure.
-`TestMajorityServesItsNewestCommitsAfterAQuorumLoss` in e2e kills real nodes. It no longer rewinds their commit index, which stood for the unsynced write.
+`TestFollowersServeTheNewestCommitsOfALeaderThatOutlivedThem` in e2e kills real nodes under load, and failed in 4 of 6 runs on 938a512.
+`TestMajorityServesItsNewestCommitsAfterAQuorumLoss` kills idle nodes, and passes without the fix too.
