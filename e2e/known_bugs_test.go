@@ -47,6 +47,13 @@ func runBugScript(t *testing.T, script string) (symptom error) {
 		t.Skip("the scripts of known bugs need root, for namespaces and firewall rules")
 	}
 	requirePrograms(t, "unshare", "ip", "python3")
+	text, err := os.ReadFile(script)
+	require.NoError(t, err)
+	if strings.Contains(string(text), `"nft"`) {
+		if output, err := exec.Command("unshare", "--net", "nft", "add", "table", "inet", "faults").CombinedOutput(); err != nil {
+			t.Skipf("%s needs nftables: %v: %s", script, err, output)
+		}
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), knownBugTimeout)
 	defer cancel()
 	checkout, err := filepath.Abs("..")

@@ -8,5 +8,6 @@
   previous addresses. If the answer then lacks the dialled address, the connection is closed.
 - **Result:** in the tester's three variants and its control, the ready segment answers 200, and 8 seeks take at most 0.2 s.
 - **Cost:** no additional query. A process that starts still waits once for the lookup of each name. Lookups for S3 are unchanged.
-- **Not changed:** `/readyz` and `status` do not report a watcher that is not current.
+- **Open:** `/readyz` and `status` do not report a watcher that is not current. A firewall that drops only new connections still causes one, and
+  ready segments then answer 503 while `/readyz` answers 200. e2e/knownbugs/timing/gateway_without_watch_stays_ready.py shows it. No fix was tried.
 - **Tests:** internal/rpc/dial_test.go. `TestDialUsesALookupThatOutlastedAnEarlierDial` fails with gRPC's dialer.

@@ -16,3 +16,6 @@ The entries later became a log: see [bug-publishes-from-copies-list-the-title.md
 age files and chunks pay nothing.
 
 **Test.** `TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible`.
+
+**Open.** `TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents` shows what remains, and is an expected failure. No fix was tried: it needs a
+commit that is conditional on the absence of the record of several copies, or an announcement for every publish from a single copy too.

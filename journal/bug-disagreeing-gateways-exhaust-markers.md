@@ -9,3 +9,5 @@
   still ends with an unmarked version. The same run answers 404.
 - **Cost:** during a disagreement, two more markers for each gateway that starts, or that reloads the title's state after an eviction.
 - **Test:** `TestDeletionIsRecordedAfterGatewaysHaveDisagreed`.
+- **Open:** if the outdated gateway stops after such a disagreement, the other does not mark the version again, and a source outage serves it.
+  `TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped` is an expected failure. No fix was tried.

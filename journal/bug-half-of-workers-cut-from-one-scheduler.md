@@ -7,5 +7,6 @@
   different workers. The count now includes workers that take no claims, so a quarantine moves nothing. The status names the scheduler.
 - **Rejected:** relaying the slot count, which changes the format of a balance, and leaves the titles confined to fewer workers.
 - **Cost:** the other schedulers have all titles during the fault. For 30 s, `must_load` can still be too high.
-  If each scheduler loses different workers, each still takes its own slots for the capacity.
+- **Open:** if each scheduler loses different workers, each still takes its own slots for the capacity.
+  `TestSchedulersThatEachReachOtherWorkersAdmitEverybodyBelowCapacity` is an expected failure. No fix was tried.
 - **Tests:** `TestDemandLeavesAnImpairedSchedulerWithItsAgeAndReturns` and `TestASchedulerYieldsToOneThatReachesItsWorkersAndMore` in internal/scheduler/schedulerclient.

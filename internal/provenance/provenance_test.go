@@ -366,3 +366,20 @@ func TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible(t *testing.T) {
 	second.requireSuperseded(0, second.encodeSegment(0, 5))
 	require.NotContains(t, second.store.contents, second.getTitle(0).Key(segment.Track360p, 5))
 }
+
+func TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents(t *testing.T) {
+	first, second := newMachines(t)
+	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
+	require.NoError(t, first.encodeSegment(0, 1))
+	file := first.readBlock(0, 4)
+	provenance, err := file.PreparePublish(t.Context())
+	require.NoError(t, err)
+	secondErr := second.encodeSegment(0, 5)
+	firstErr := first.publishSegment(file, 4, provenance)
+	var symptom error
+	if _, isPublished := first.store.contents[file.title.Key(segment.Track360p, 4)]; isPublished && secondErr == nil {
+		first.requireSuperseded(0, firstErr)
+		symptom = errors.New("segments 4 and 5 of one version came from different contents before it was superseded")
+	}
+	knownbug.Expect(t, symptom)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -68,8 +69,8 @@ func TestPackThatOnlyAMinorityFindsIsAtRisk(t *testing.T) {
 	require.Empty(t, audit.DestroyedTitles)
 }
 
-func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
-	c, directory := startColdCluster(t)
+// stopAndUnmountEmptyColdTier stops the nodes once all have recorded the location, and leaves a bare mount point at directory.
+func (c *testCluster) stopAndUnmountEmptyColdTier(directory string) {
 	c.waitUntil(func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
 			record, _ := os.ReadFile(filepath.Join(n.config.DataDirectory, "cold-location.v1"))
@@ -77,8 +78,13 @@ func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
 		})
 	}, "all nodes have recorded the location")
 	stopNodes(c.nodes...)
-	require.NoError(t, os.Rename(directory, directory+".unmounted"))
-	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(c.t, os.Rename(directory, directory+".unmounted"))
+	require.NoError(c.t, os.Mkdir(directory, 0o700))
+}
+
+func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.stopAndUnmountEmptyColdTier(directory)
 	startNodes(c.nodes...)
 	c.waitHealthy()
 	entries := c.publishTitle("a", 3)
@@ -88,6 +94,26 @@ func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
 	require.NoError(t, os.Remove(directory), "nothing may be written to the mount point")
 	require.NoError(t, os.Rename(directory+".unmounted", directory))
 	c.moveEntries(entries)
+}
+
+func TestEmptyColdTierIsNotRecreatedOnItsMountPointAfterAnUpgrade(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.stopAndUnmountEmptyColdTier(directory)
+	for _, n := range c.nodes {
+		// 97a6821 writes no record of the location.
+		require.NoError(t, os.Remove(filepath.Join(n.config.DataDirectory, "cold-location.v1")))
+	}
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	c.publishTitle("a", 3)
+	c.setMinFreePercent(100)
+	var symptom error
+	for deadline := time.Now().Add(10 * time.Second); symptom == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if len(listPackFiles(directory)) > 0 {
+			symptom = errors.New("a pack was written to the bare mount point")
+		}
+	}
+	knownbug.Report(t, symptom)
 }
 
 func TestEmptyColdTierIsReplacedAtANewLocation(t *testing.T) {

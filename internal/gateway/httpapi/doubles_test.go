@@ -27,6 +27,7 @@ type fakeStore struct {
 	// listingDelay is the duration of ListEntries.
 	listingDelay time.Duration
 	listingCount int
+	listingErr   error
 }
 
 func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
@@ -45,13 +46,21 @@ func (s *fakeStore) ListEntries(_ context.Context, titleID string) (entries []mo
 	time.Sleep(s.listingDelay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.listingCount++
+	if s.listingCount++; s.listingErr != nil {
+		return nil, s.listingErr
+	}
 	for key := range s.objects {
 		if key.Title.TitleHash == segment.HashTitle(titleID) && !s.retired[key.Title] {
 			entries = append(entries, model.Entry{Key: key})
 		}
 	}
 	return entries, nil
+}
+
+func (s *fakeStore) setListingError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.listingErr = err
 }
 
 func (*fakeStore) GetEpoch() uint64 { return 0 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 // mintSessionQuery returns the query that a stock player adds to its requests.
@@ -106,6 +108,28 @@ func TestOnlyAReadySegmentStartsPlaybackBehindAProxy(t *testing.T) {
 			require.Equal(h, expected, h.requireOneDemand().Session.Stage)
 		}
 	})
+}
+
+func TestAPausedStockPlayerResumesOnAnotherGatewayAsOneThatHasPlayed(t *testing.T) {
+	var symptom error
+	runTest(t, func(h *harness) {
+		h.publishSegment(0)
+		playlist := h.sendGet(formatTrackURL(film, "playlist.m3u8?session=s")).Body.String()
+		query := regexp.MustCompile(`\?session=[^"\s]+`).FindString(playlist)
+		require.Equal(h, http.StatusOK, h.sendGet(formatTrackURL(film, "0.m4s"+query)).Code)
+		time.Sleep(time.Minute)
+		resumeOn := func(gateway *harness) demand.Stage {
+			defer gateway.startHeldGet(formatTrackURL(film, "7.m4s"+query))()
+			demands := gateway.schedulers.listDemands()
+			require.NotEmpty(h, demands)
+			return demands[0].Session.Stage
+		}
+		if resumeOn(h.restartGateway()) != demand.Playing {
+			symptom = errors.New("the other gateway states the demand of a newcomer")
+		}
+		require.Equal(h, demand.Playing, resumeOn(h))
+	})
+	knownbug.Expect(t, symptom)
 }
 
 func TestAStockPlayerWithItsOwnSessionIDIsRecognizedByAGatewayWithoutItsSession(t *testing.T) {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -160,21 +162,27 @@ func TestSecondDeletionIsRecordedByAGatewayThatMissedTheReturn(t *testing.T) {
 	})
 }
 
-func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
-	runTest(t, func(h *harness) {
-		h.publishSegment(0)
-		outdated := h.restartGateway()
-		outdated.catalog.revisions = map[string]string{}
-		for range 40 {
-			for _, pair := range [][2]*harness{{outdated, h}, {h, outdated}} {
-				pair[0].sendGet(formatTrackURL(film, "0.m4s"))
-				time.Sleep(10 * time.Second)
-				synctest.Wait()
-				for key, object := range maps.Clone(pair[0].store.objects) {
-					pair[1].store.publishObject(key, object.Data, object.IsSealed)
-				}
+// exhaustDeletionMarkers returns a gateway whose source lacks film, and which has disagreed with h beyond the limit of markers.
+func (h *harness) exhaustDeletionMarkers() (other *harness) {
+	h.publishSegment(0)
+	other = h.restartGateway()
+	other.catalog.revisions = map[string]string{}
+	for range 40 {
+		for _, pair := range [][2]*harness{{other, h}, {h, other}} {
+			pair[0].sendGet(formatTrackURL(film, "0.m4s"))
+			time.Sleep(10 * time.Second)
+			synctest.Wait()
+			for key, object := range maps.Clone(pair[0].store.objects) {
+				pair[1].store.publishObject(key, object.Data, object.IsSealed)
 			}
 		}
+	}
+	return other
+}
+
+func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.exhaustDeletionMarkers()
 		require.Contains(h, h.store.objects, film.Key(segment.TrackDeletions, 63))
 		require.NotContains(h, h.store.objects, film.Key(segment.TrackDeletions, 66))
 
@@ -185,6 +193,41 @@ func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
 		h.startSourceOutage(h)
 		h.requireProblem(h.sendGet(formatTrackURL(film, "0.m4s")), 404, "title_not_found")
 	})
+}
+
+func TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped(t *testing.T) {
+	var symptom error
+	runTest(t, func(h *harness) {
+		h = h.exhaustDeletionMarkers()
+		time.Sleep(time.Minute)
+		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+		h = h.restartGateway()
+		h.startSourceOutage(h)
+		if h.sendGet(formatTrackURL(film, "0.m4s")).Code == 200 {
+			symptom = errors.New("a segment of the deleted title is served")
+		}
+	})
+	knownbug.Expect(t, symptom)
+}
+
+func TestIdleGatewayWhoseAuditFailedServesNoReplacedVersion(t *testing.T) {
+	var symptom error
+	runTest(t, func(h *harness) {
+		h = h.playRevision("second")
+		synctest.Wait()
+		h.catalog.setRevision(filmName, "third")
+		h.publishManifest(segment.NewTitleRef(filmID, "third", profile, 0), filmManifest, false)
+		time.Sleep(time.Minute)
+		h.store.setListingError(errors.New("the store has no leader"))
+		replaced := decodeResponse[client.Title](h, h.sendGet(filmURL)).Version
+		synctest.Wait()
+		h.store.setListingError(nil)
+		h.startSourceOutage(h.playRevision("fourth"))
+		if decodeResponse[client.Title](h, h.sendGet(filmURL)).Version == replaced {
+			symptom = errors.New("the version that another gateway has marked as replaced is served")
+		}
+	})
+	knownbug.Expect(t, symptom)
 }
 
 func TestSlowAuditDoesNotRecordADeletionThatHasEnded(t *testing.T) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 type testSession struct {
@@ -90,6 +92,22 @@ func TestSchedulersTogetherFillTheTargetUtilizationAndNoMore(t *testing.T) {
 		require.Equal(t, 190, countAdmitted(sessions), "after growth with %d schedulers", schedulerCount)
 		require.Equal(t, client.LimitWorkers, c.schedulers[0].FindLimit())
 	}
+}
+
+func TestSchedulersThatEachReachOtherWorkersAdmitEverybodyBelowCapacity(t *testing.T) {
+	const slotCount, sessionCount = 100, 70
+	countAdmittedWith := func(reachedSlotCount float64) int {
+		c := newTestCluster(2, reachedSlotCount)
+		sessions := c.startSessions(sessionCount, 0, 0)
+		c.advanceTime(20 * time.Second)
+		return countAdmitted(sessions)
+	}
+	require.Equal(t, sessionCount, countAdmittedWith(slotCount))
+	var symptom error
+	if admittedCount := countAdmittedWith(slotCount / 2); admittedCount < sessionCount {
+		symptom = fmt.Errorf("%d of %d sessions are admitted on %d slots", admittedCount, sessionCount, slotCount)
+	}
+	knownbug.Expect(t, symptom)
 }
 
 func TestAPauseDoesNotEndTheOverloadOfASmallCluster(t *testing.T) {
