@@ -121,7 +121,7 @@ func TestOrdinarySeekDoesNotWaitForTheAudit(t *testing.T) {
 		"configured.mp4": {"h264", 0, true},
 		"repeated.mp4":   {"h264", gopCount, true},
 		"configured.flv": {"h264", 0, true},
-		"repeated.flv":   {"h264", gopCount, false},
+		"repeated.flv":   {"h264", gopCount, true},
 		"h264.ts":        {"h264", gopCount, false},
 		"hevc.m2ts":      {"hevc", gopCount, false},
 	} {

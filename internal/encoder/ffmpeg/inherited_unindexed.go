@@ -50,7 +50,8 @@ func (p *titleProbe) newScanner() probe.Scanner {
 	return probe.Scanner{Runner: p.runner, Source: p.source, Description: p.data.Description}
 }
 
-// sampleUnindexedSets sets AwaitsAudit and HasInBandSets, unless the second keyframe has parameter sets of its own.
+// sampleUnindexedSets sets AwaitsAudit. It omits HasInBandSets, for which every seek would wait for the audit,
+// if the second keyframe has parameter sets of its own.
 func (p *titleProbe) sampleUnindexedSets(ctx context.Context) error {
 	var pictureCount int
 	var hasInBandSets, repeatsSets bool
@@ -64,9 +65,8 @@ func (p *titleProbe) sampleUnindexedSets(ctx context.Context) error {
 		}
 		return nil
 	})
-	if video := p.data.Description.Video; !repeatsSets {
-		video.AwaitsAudit, video.HasInBandSets = true, hasInBandSets
-	}
+	video := p.data.Description.Video
+	video.AwaitsAudit, video.HasInBandSets = true, hasInBandSets && !repeatsSets
 	if errors.Is(err, errSampleComplete) {
 		return nil
 	}
@@ -86,7 +86,8 @@ func scanUnindexedSets(
 		return hasChange
 	}
 	err = scanner.ScanParameterSets(ctx, func(current *inheritance.Stream, packet inheritance.Packet, startsPicture bool) error {
-		if stream = current; len(packets) == 0 || !packet.IsRedundantAfter(packets[len(packets)-1]) {
+		if stream = current; len(packets) == 0 ||
+			!packet.IsRedundantAfter(packets[len(packets)-1]) && !packet.RepeatsKeyframe(packets[len(packets)-1]) {
 			packet.Time = time.Duration(len(packets))
 			packets = append(packets, packet)
 		}

@@ -82,6 +82,14 @@ func (p Packet) IsRedundantAfter(previous Packet) bool {
 	})
 }
 
+// RepeatsKeyframe reports whether both packets are keyframes with equal parameter sets, and slices that use the same ones.
+// FindChanges then has the same result without the packet, if previous precedes it and no change is known.
+func (p Packet) RepeatsKeyframe(previous Packet) bool {
+	return p.IsKeyframe && previous.IsKeyframe && slices.EqualFunc(p.units, previous.units, func(a, b unit) bool {
+		return a.key == b.key && a.parent == b.parent && bytes.Equal(a.data, b.data)
+	})
+}
+
 // SummarizePacket keeps no reference to payload, which can be incomplete.
 func (s *Stream) SummarizePacket(payload []byte, instant time.Duration, isKeyframe bool) Packet {
 	packet := Packet{Time: instant, IsKeyframe: isKeyframe}

@@ -66,6 +66,7 @@ func TestChangesAreSufficientAndNecessary(t *testing.T) {
 		}
 		table := stream.FindChanges(nil, summaries)
 		require.True(t, isEverySeekRight(table))
+		require.Equal(t, table, stream.FindChanges(nil, slices.CompactFunc(slices.Clone(summaries), Packet.RepeatsKeyframe)))
 		require.Empty(t, stream.FindChanges(table, summaries))
 		require.True(t, len(table) == 0 || !isEverySeekRight(table[:len(table)-1]))
 	})
