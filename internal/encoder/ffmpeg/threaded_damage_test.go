@@ -58,3 +58,26 @@ func TestFLVSegmentDirectlyBeforeADamagedFramePlays(t *testing.T) {
 	_, err := probeDamagedFLV(t, 2000, 2040).encodeRun(t, segment.Track360p, 0, 1)
 	expectSymptom(t, errors.Is(err, transcode.ErrDamagedFrame), "segment 0 is refused: %v", err)
 }
+
+func TestThreadedDecodeWithoutAnIndexReportsAConcealedFirstFrame(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"flv", "avi"} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateFile(t, extension, "-f lavfi -i testsrc2=s=640x360:d=4 -c:v libx264 -preset veryfast -g 50"))
+			encodeSegment := func(index uint32, threadCount int) error {
+				title.threadCount = threadCount
+				_, err := title.encodeRun(t, segment.Track360p, index, index+1)
+				return err
+			}
+			const idrSliceHeader = "\x65\x88"
+			for offset := bytes.Index(title.file.data, []byte(idrSliceHeader)) + 2000; encodeSegment(0, 1) == nil; offset += 10 {
+				title.file.data[offset] ^= 16
+			}
+			for range 6 {
+				require.ErrorIs(t, encodeSegment(0, 4), transcode.ErrDamagedFrame)
+			}
+			require.NoError(t, encodeSegment(1, 4), "the stream analysis decodes the damaged frame, but segment 1 does not need it")
+		})
+	}
+}

@@ -49,6 +49,8 @@ type damageMonitor struct {
 	in input.Input
 	// lastIndex is the first segment whose decoding can reach the last frame.
 	lastIndex uint32
+	// isProvisional means that a decode with one thread will confirm any damage.
+	isProvisional bool
 
 	mutex          sync.Mutex
 	hasStarted     bool
@@ -59,8 +61,8 @@ type damageMonitor struct {
 }
 
 // newDamageMonitor returns the monitor of one input for a video that ends at the media time end.
-func newDamageMonitor(in input.Input, end time.Duration) *damageMonitor {
-	return &damageMonitor{in: in, lastIndex: segment.ToIndex(end - time.Second)}
+func newDamageMonitor(in input.Input, end time.Duration, isProvisional bool) *damageMonitor {
+	return &damageMonitor{in: in, lastIndex: segment.ToIndex(end - time.Second), isProvisional: isProvisional}
 }
 
 func (m *damageMonitor) visitLine(line string) {
@@ -74,7 +76,7 @@ func (m *damageMonitor) visitLine(line string) {
 	switch concealment := concealmentMessage.FindStringSubmatch(line); {
 	case concealment != nil:
 		// Before the start, a B-frame can lack a reference, and the analysis of a source decodes other frames.
-		m.hasConcealed = m.hasConcealed || m.hasStarted || m.in.Command.Feed != nil && concealment[1] != "B"
+		m.hasConcealed = m.hasConcealed || m.hasStarted || (m.in.Command.Feed != nil || m.isProvisional) && concealment[1] != "B"
 		m.lastMessage = concealment[0]
 	case line == acceptedMessage:
 		m.hasStarted = true

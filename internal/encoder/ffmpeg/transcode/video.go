@@ -92,8 +92,8 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 				r.followsOrientation, r.removesOrientation = r.video.FollowsOrientationMessages(), true
 			case errors.Is(err, errOrientationMessage) && !r.followsOrientation:
 				r.followsOrientation = true
-			case errors.Is(err, ErrDamagedFrame) && in.Command.Feed == nil && r.Threads > 1:
-				r.Threads = 1 // Without an index, frame threads also decode the packets after the job.
+			case errors.Is(err, ErrDamagedFrame) && r.needsSingleThreadRetry(in):
+				r.Threads = 1
 			default:
 				return err
 			}
@@ -116,6 +116,12 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 	return err
 }
 
+// needsSingleThreadRetry reports whether damage in the log of in can belong to a frame outside the job. Without an index,
+// the stream analysis decodes the first packets of the source, and frame threads decode those after the job.
+func (r *videoRun) needsSingleThreadRetry(in input.Input) bool {
+	return in.Command.Feed == nil && r.Threads > 1
+}
+
 // encodeInput encodes the frames that the job still has. An earlier attempt can have emitted segments.
 func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 	if in.HasConstantFormat {
@@ -129,7 +135,7 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 		}
 	}
 	firstFrame, _ := r.computeJobFrames()
-	damage := newDamageMonitor(in, r.video.End-r.Origin)
+	damage := newDamageMonitor(in, r.video.End-r.Origin, r.needsSingleThreadRetry(in))
 	formats := &formatMonitor{video: r.video, ladderVideo: r.LadderVideo, format: r.format, firstFrame: firstFrame}
 	if r.video.FollowsOrientationMessages() && !r.followsOrientation {
 		formats.hasOrientation = cmp.Or(in.HasFedOrientation, new(atomic.Bool))
