@@ -5,4 +5,4 @@
   The [other such formats](../docs/media.md#limits) were not timed.
 - **Cause:** the cost of [the fix for wrong seeks](bug-adpcm-wav-seek.md). 97a6821 answered in 0.3 s, from a seek that lands at another time.
 - **No fix was tried.** It needs an index of the worker's own for each of these formats.
-- **Test:** none.
+- **Test:** `decode_from_start_is_late` is expected to fail.

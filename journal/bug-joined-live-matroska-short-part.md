@@ -13,3 +13,6 @@ and so does an EBML header in the first 6 MiB. The review compares the passages.
 under 1/16 of the file, and has over twice the bit rate of the second.
 
 **Test.** TestLargeLiveRecordingJoinedWithAShortOne.
+
+**Open.** A first part of 4 s before one of 200 s gives a title of 200 s. No fix was tried: denser samples only move the limit, and a search of every byte reads each
+ordinary live recording whole. `TestLargeLiveRecordingAfterAShortOneWithAHigherBitrate` is expected to fail.

@@ -9,6 +9,9 @@
 **Fix.** If a passage of MPEG-TS or FLV starts within a GOP of the same video stream, the passage before it extends to the next keyframe. The later one
 starts with that keyframe, and its audio plays from the change on, beside the other's video.
 
-**Cost.** One more ffprobe for each such boundary, and a second probe of the earlier passage. Not measured. If a passage has no keyframe at all, its video is still lost.
+**Cost.** One more ffprobe for each such boundary, and a second probe of the earlier passage. Not measured.
 
 **Test.** TestVideoContinuesWhereTheAudioIsReplacedWithinAGOP (four inputs).
+
+**Open.** A passage without a keyframe loses its video. With changes at frames 112 and 170 of a GOP that ends at 200, MPEG-TS held frame 112, and played later frames 1 s early.
+FLV refused the segment. No fix was tried: one passage would need the audio of two others. `TestVideoContinuesWhereTheAudioIsReplacedTwiceWithinAGOP` is expected to fail.

@@ -8,7 +8,11 @@
 
 **Fix.** A reference frame is presented at the DTS of the next one. That time applies if it is over 0.25 s later than the inferred one.
 
-**Cost.** None. The review does not find stored segments with this fault.
+**Cost.** None.
+
+**Stored segments (partly open).** The review finds a segment that ends in the pause: two such titles of 97a6821 got new versions with right frames on a running cluster.
+It misses a pause that starts and ends within one segment. No fix was tried: it needs a comparison of every frame, in every stored segment of MPEG-PS.
+`TestReviewFindsALaterFrameInAShortPauseOfAProgramStream` is expected to fail.
 
 **Several frames without a timestamp.** If the next reference frame has none either, a later frame is still shown during the pause, and no fix is
 possible: with `-muxdelay 20`, ffmpeg wrote byte-identical files for a pause before any of the frames 51 to 57. On a running cluster, 32 of 32
