@@ -129,6 +129,22 @@ func TestLastFrameOfSlowReorderedVideoIsKept(t *testing.T) {
 	require.Equal(t, listNumbers(0, 33), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
 }
 
+// The recordings around a short one have timestamps within its forward jump, which are no evidence of a pause.
+func TestForwardJumpBesideARestartIsRemoved(t *testing.T) {
+	t.Parallel()
+	for name, offsets := range map[string][3]string{"after": {"100", "20", "114"}, "before": {"20", "200", "100"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const options = "-c:v libx264 -preset ultrafast -c:a mp2 -b:a 64k -output_ts_offset "
+			title := probeTitle(t, slices.Concat(recordingPart{0, 12, options + offsets[0]}.generateSource(t, "ts"),
+				recordingPart{12, 1, options + offsets[1]}.generateSource(t, "ts"),
+				recordingPart{13, 12, options + offsets[2]}.generateSource(t, "ts")))
+			require.InDelta(t, 25, title.Manifest.Duration.Seconds(), 0.2)
+			require.Equal(t, listNumbers(0, 625), slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
+		})
+	}
+}
+
 func TestTeletextClockDoesNotHideAJump(t *testing.T) {
 	t.Parallel()
 	// AC-3 packets stand for teletext, which has the same stream ID.

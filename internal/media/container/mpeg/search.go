@@ -3,6 +3,7 @@ package mpeg
 import (
 	"bytes"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -216,7 +217,8 @@ func (s *search) scanRange(low, high header) error {
 		}
 		if distance >= -maxBackwardJump && distance <= maxForwardJump {
 			frameDuration = max(distance/frameCount, 1)
-		} else if after.offset > low.offset && (distance < 0 || !s.findsOnlyRestarts) && !slices.ContainsFunc(all, isInsideJump) {
+		} else if after.offset > low.offset && (distance < 0 || !s.findsOnlyRestarts) &&
+			!slices.ContainsFunc(selectBetweenRestarts(all, references, index), isInsideJump) {
 			span := Span{Offset: after.offset, Shift: s.spans[len(s.spans)-1].Shift + frameCount*frameDuration - distance}
 			if distance > 0 {
 				if isPause, err := s.isPause(before, after); err != nil {
@@ -232,4 +234,22 @@ func (s *search) scanRange(low, high header) error {
 		}
 	}
 	return err
+}
+
+// selectBetweenRestarts returns the headers of all between the nearest backward jumps of references on both
+// sides of the pair that ends at index. The timestamps of the others belong to another clock.
+func selectBetweenRestarts(all, references []header, index int) []header {
+	isRestart := func(index int) bool { return measureDistance(references[index-1], references[index]) < -maxBackwardJump }
+	start, end := int64(0), int64(math.MaxInt64)
+	for earlier := index - 1; earlier > 0 && start == 0; earlier-- {
+		if isRestart(earlier) {
+			start = references[earlier].offset
+		}
+	}
+	for later := index + 1; later < len(references) && end == math.MaxInt64; later++ {
+		if isRestart(later) {
+			end = references[later-1].offset
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(h header) bool { return h.offset < start || h.offset > end })
 }
