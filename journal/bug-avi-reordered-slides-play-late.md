@@ -33,3 +33,17 @@ The review compares the delays. Sources at 25 fps keep their output, including a
 
 **Open: no fix is possible.** Each packet has the time of an earlier frame, so the times of the last `ReorderDepth` frames are not stored. They get the distance
 of the first slides, or of one frame. `TestLastReorderedSlideKeepsAnIrregularTime` generates the same bytes from two times of the last slide, and is expected to fail.
+
+## ASF at a constant low rate, and with 8 kHz audio
+
+**Found by** a tester (a model) of the second fix.
+
+| Source | Symptom | Cause | Fix |
+|---|---|---|---|
+| MPEG-2 or MPEG-4 at 5 fps or less | Both streams were one frame late, and the last frame was lost | `adoptSlideDelay` required over twice the nominal frame duration | For these codecs in ASF, 200 ms suffice. All audio gets the same shift, wherever it starts |
+| H.264 at 5 fps with 8 kHz MP3 | The audio was 0.4 s late | The encoder's priming of 138 ms exceeded the tolerance of 100 ms | The tolerance also covers 1,200 samples |
+| MPEG-2 at 1 fps or less | The last frame was lost, or replaced the one before it | The end of possibly interlaced video did not include a whole frame, and ffmpeg's guessed timestamp was below the limit for flushed frames | The end includes the frame, and the limit is at most 10 ms after the last packet |
+
+**Cost.** The review gives such titles a new version. Above 5 fps, MPEG-2 and MPEG-4 keep their output, in which both streams are one frame late together.
+
+**Tests.** `TestSlowReorderedASFPlaysAsASourceWithoutReordering`, `TestMPEG2SlidesEveryTwoSecondsInASFKeepTheirTimes`.

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,50 @@ func TestReorderedSlidesWithoutPresentationTimesKeepTheirTimes(t *testing.T) {
 				require.Equal(t, index/77*77, number, "frame %d", index)
 			}
 			require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 2))))
+		})
+	}
+}
+
+func TestMPEG2SlidesEveryTwoSecondsInASFKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateSlides(t, "asf", "mpeg2video -bf 2", "not(mod(n,50))"))
+	numbers := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))
+	require.Len(t, numbers, 20)
+	for second, number := range numbers {
+		require.Equal(t, second/2*50, number, "frame %d", second)
+	}
+	require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 2))))
+}
+
+// The muxer delays all streams of reordered video, so a source without reordering is the reference.
+func TestSlowReorderedASFPlaysAsASourceWithoutReordering(t *testing.T) {
+	t.Parallel()
+	const pcm, mp3, mpeg2Codec = "-c:a pcm_s16le", "-c:a libmp3lame -ar 8000", "mpeg2video -bf 2"
+	for name, test := range map[string]struct{ codec, rate, audioOptions string }{
+		"MPEG-4 at 1 fps": {mpeg4SlideCodec, "1", pcm}, "MPEG-2 at 1 fps": {mpeg2Codec, "1", pcm},
+		"MPEG-4 at 5 fps with 8 kHz MP3":  {mpeg4SlideCodec, "5", mp3},
+		"H.264 at 5 fps with 8 kHz MP3":   {h264SlideCodec, "5", mp3},
+		"MPEG-4 at 1 fps with late audio": {mpeg4SlideCodec, "1", pcm + " -af asetpts=PTS+3/TB"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			probeSource := func(codec string) *testTitle {
+				return probeTitle(t, generateFile(t, "asf", "-f lavfi -i color=s=%dx2:r=%s:d=20 "+
+					"-f lavfi -i aevalsrc=0.4*sin(2*PI*t*(200+30*t)):c=stereo:s=48000:d=14 "+
+					"-vf format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',scale=160:96:flags=neighbor,setsar=1,format=yuv420p "+
+					"-g 6 %s -c:v %s", barCount, test.rate, test.audioOptions, codec))
+			}
+			title, reference := probeSource(test.codec), probeSource("libx264 -bf 0")
+			require.Equal(t, decodeFrameNumbers(t, reference.encodeTrack(t, segment.Track360p, 1)),
+				decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+			expected := decodeSamples(t, reference.encodeTrack(t, firstAudioTrack, 2))
+			samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 2))
+			require.Len(t, samples, len(expected))
+			var maxError float64
+			for index, sample := range samples {
+				maxError = max(maxError, math.Abs(float64(sample-expected[index])))
+			}
+			require.Less(t, maxError, maxSampleError)
 		})
 	}
 }

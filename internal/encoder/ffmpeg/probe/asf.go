@@ -8,6 +8,12 @@ import (
 	"github.com/dimora/playhead/internal/media"
 )
 
+// minASFDelay exceeds the decoder delay at ordinary frame rates.
+const minASFDelay = 200 * time.Millisecond
+
+// reorderedMPEGCodecs can have B-frames, whose PTS ffmpeg infers from the DTS that ASF stores.
+var reorderedMPEGCodecs = []string{"mpeg4", "mpeg2video", "mpeg1video"}
+
 // alignASFVideo subtracts media.GStreamerVideoOffset from video that asfmux has stored with it, unlike its audio.
 func alignASFVideo(description *media.Description) {
 	const maxStartDistance = time.Hour
@@ -25,14 +31,17 @@ func alignASFVideo(description *media.Description) {
 // alignASFAudio subtracts the decoder delay of slow video from audio that starts that much later.
 // ASF has no negative timestamps, so a muxer shifts all streams until the first DTS of the video is 0.
 func alignASFAudio(description *media.Description) {
-	// minDelay exceeds the decoder delay at ordinary frame rates, and maxStartDistance the priming of an audio encoder.
-	const minDelay, maxStartDistance = 200 * time.Millisecond, 100 * time.Millisecond
+	// maxPrimingSampleCount exceeds the priming of MP3 and AAC encoders, which lasts over maxStartDistance below 12 kHz.
+	const maxStartDistance, maxPrimingSampleCount = 100 * time.Millisecond, 1200
 	video := description.Video
-	if description.Format != formatASF || video == nil || video.DecoderDelay < minDelay || video.HasGStreamerOffset() {
+	if description.Format != formatASF || video == nil || video.DecoderDelay < minASFDelay || video.HasGStreamerOffset() {
 		return
 	}
 	for _, audio := range description.Audio {
-		if (audio.Start - video.Start - video.DecoderDelay).Abs() < maxStartDistance {
+		distance := audio.Start - video.Start - video.DecoderDelay
+		isPriming := distance < 0 && -distance.Seconds()*float64(audio.SampleRate) < maxPrimingSampleCount
+		// The inferred PTS of reorderedMPEGCodecs match the audio wherever it starts, so both streams need the same shift.
+		if distance.Abs() < maxStartDistance || isPriming || slices.Contains(reorderedMPEGCodecs, video.Codec) {
 			audio.Start, audio.DecoderDelay = audio.Start-video.DecoderDelay, video.DecoderDelay
 			audio.FramePhase -= int64(math.Round(audio.DecoderDelay.Seconds()*float64(audio.SampleRate))) % max(audio.FrameStep, 1)
 		}

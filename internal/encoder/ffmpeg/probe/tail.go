@@ -102,7 +102,7 @@ func scanEnds(
 				timestamp -= seconds(video.DecoderDelay)
 			}
 			_ = duration.UnmarshalText([]byte(fields[3])) // An unknown duration counts as 0.
-			if video != nil && index == video.Index && !video.MayBeInterlaced {
+			if video != nil && index == video.Index && (!video.MayBeInterlaced || video.FlushedFrameDuration > 0) {
 				duration = max(duration, seconds(video.SourceFrameDuration-media.TimestampPrecision))
 			}
 			if isUntimed {

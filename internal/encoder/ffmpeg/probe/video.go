@@ -51,27 +51,31 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		if rate := report.BaseFrameRate.getValue(); rate > 0 && rate < minFrameRate {
 			video.DecoderDelay = convertSeconds(float64(video.ReorderDepth) / rate) // SourceFrameDuration is that of the output.
 		}
-		adoptSlideDelay(report, video)
+		adoptSlideDelay(report, video, computeMinSlideDelay(video))
 		if format == "avi" {
 			detectUnshiftedSlides(report, video)
 		}
-	} else if format == formatASF && slices.Contains([]string{"mpeg4", "mpeg2video", "mpeg1video"}, video.Codec) {
-		adoptSlideDelay(report, video)
+	} else if format == formatASF && slices.Contains(reorderedMPEGCodecs, video.Codec) {
+		adoptSlideDelay(report, video, min(computeMinSlideDelay(video), minASFDelay))
 	}
 	describeOrientation(report, video)
 	return video
 }
 
-// adoptSlideDelay raises DecoderDelay of video without PTS whose first frames are far apart. An encoder starts its DTS
+// computeMinSlideDelay returns a delay that video exceeds only if its first frames last much longer than the nominal duration.
+func computeMinSlideDelay(video *media.Video) time.Duration {
+	return time.Duration(2*video.ReorderDepth)*video.SourceFrameDuration + media.TimestampPrecision + 1
+}
+
+// adoptSlideDelay raises DecoderDelay of video without PTS if it is at least minDelay. An encoder starts its DTS
 // early by the duration of the first ReorderDepth frames, so that duration occurs twice. A single gap is a late start.
-func adoptSlideDelay(report *streamReport, video *media.Video) {
+func adoptSlideDelay(report *streamReport, video *media.Video, minDelay time.Duration) {
 	depth, packets := video.ReorderDepth, report.packets
 	if depth == 0 || len(packets) <= 2*depth || packets[0].DTS == nil || packets[depth].DTS == nil || packets[2*depth].DTS == nil {
 		return
 	}
 	ticks, nextTicks := *packets[depth].DTS-*packets[0].DTS, *packets[2*depth].DTS-*packets[depth].DTS
-	if delay := report.convertTimestamp(ticks); max(ticks-nextTicks, nextTicks-ticks) <= 1 &&
-		delay > time.Duration(2*depth)*video.SourceFrameDuration+media.TimestampPrecision {
+	if delay := report.convertTimestamp(ticks); max(ticks-nextTicks, nextTicks-ticks) <= 1 && delay >= minDelay {
 		video.DecoderDelay, video.FlushedFrameDuration = delay, delay/time.Duration(depth)
 	}
 }

@@ -80,8 +80,10 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		filter += ",setpts='PTS+lt(PTS,0)*1000*2^32'" // ffmpeg takes the offset for a wraparound of ASF's 32-bit milliseconds.
 	}
 	if video.FlushedFrameDuration > 0 {
-		// Timestamps after the last packet are ffmpeg's guesses. Such a frame needs a predecessor.
-		limit := (video.End - video.SourceFrameDuration/2 - video.DecoderDelay - in.TimestampOffset).Microseconds()
+		// Timestamps after the last packet are ffmpeg's guesses, which can follow the bitstream's higher rate.
+		// Such a frame needs a predecessor.
+		margin := min(video.SourceFrameDuration/2, 10*time.Millisecond)
+		limit := (video.End - video.SourceFrameDuration + margin - video.DecoderDelay - in.TimestampOffset).Microseconds()
 		filter += fmt.Sprintf(",select='lt(pts,%[1]d)+selected_n',setpts='if(lt(PTS,%[1]d),PTS,PREV_OUTPTS+%d)'",
 			limit, video.FlushedFrameDuration.Microseconds())
 	}
