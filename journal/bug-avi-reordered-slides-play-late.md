@@ -44,6 +44,9 @@ of the first slides, or of one frame. `TestLastReorderedSlideKeepsAnIrregularTim
 | H.264 at 5 fps with 8 kHz MP3 | The audio was 0.4 s late | The encoder's priming of 138 ms exceeded the tolerance of 100 ms | The tolerance also covers 1,200 samples |
 | MPEG-2 at 1 fps or less | The last frame was lost, or replaced the one before it | The end of possibly interlaced video did not include a whole frame, and ffmpeg's guessed timestamp was below the limit for flushed frames | The end includes the frame, and the limit is at most 10 ms after the last packet |
 
-**Cost.** The review gives such titles a new version. Above 5 fps, MPEG-2 and MPEG-4 keep their output, in which both streams are one frame late together.
+**Cost.** The review gives such titles a new version.
 
 **Tests.** `TestSlowReorderedASFPlaysAsASourceWithoutReordering`, `TestMPEG2SlidesEveryTwoSecondsInASFKeepTheirTimes`.
+
+**Open: no fix was tried.** A delay under 200 ms stays, since removing it would replace the versions of all ordinary ASF with B-frames.
+`TestReorderedASFAtAnOrdinaryRateShowsItsFirstFrameOnce` is expected to fail.

@@ -87,6 +87,12 @@ func TestSlowReorderedASFPlaysAsASourceWithoutReordering(t *testing.T) {
 	}
 }
 
+func TestReorderedASFAtAnOrdinaryRateShowsItsFirstFrameOnce(t *testing.T) {
+	t.Parallel()
+	numbers := probeTitle(t, generateSlides(t, "asf", mpeg4SlideCodec, "1")).decodeSegment(t, 0)
+	expectSymptom(t, numbers[1] == 0, "segment 0 starts with the frames %v, expected [0 1]", numbers[:2])
+}
+
 // These containers have one timestamp for each packet, which is the time of an earlier frame.
 func TestLastReorderedSlideKeepsAnIrregularTime(t *testing.T) {
 	t.Parallel()

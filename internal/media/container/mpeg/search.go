@@ -239,7 +239,9 @@ func (s *search) scanRange(low, high header) error {
 // selectBetweenRestarts returns the headers of all between the nearest backward jumps of references on both
 // sides of the pair that ends at index. The timestamps of the others belong to another clock.
 func selectBetweenRestarts(all, references []header, index int) []header {
-	isRestart := func(index int) bool { return measureDistance(references[index-1], references[index]) < -maxBackwardJump }
+	isRestart := func(index int) bool {
+		return measureDistance(references[index-1], references[index]) < -maxBackwardJump
+	}
 	start, end := int64(0), int64(math.MaxInt64)
 	for earlier := index - 1; earlier > 0 && start == 0; earlier-- {
 		if isRestart(earlier) {
