@@ -189,7 +189,8 @@ func (r *titleReader) addPacketRepair(reader *container.Reader, excerpt *contain
 			initialSets = search.ConfiguredSets
 		}
 	}
-	needsSeekCheck := !video.HasAllInheritedSets
+	needsSeekCheck, inheritedSets := !video.HasAllInheritedSets, pendingSets
+	excerpt.ResetRepair = func() { pendingSets = inheritedSets }
 	excerpt.RepairPacket = func(payload []byte) []byte {
 		if container.AbsorbPadding(payload, video.NALLengthSize); search == nil {
 			return payload

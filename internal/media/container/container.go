@@ -111,6 +111,8 @@ type Excerpt struct {
 	Decompress func(payload []byte) ([]byte, error)
 	// RepairPacket, if set, returns what is piped instead of each packet, which it may change, or nil to omit it.
 	RepairPacket func(payload []byte) []byte
+	// ResetRepair, if set, restores the initial state of RepairPacket. Each call of WritePackets starts with it.
+	ResetRepair func()
 	// VisitPacket, if set, gets each packet before it is piped.
 	VisitPacket func(payload []byte)
 	// In the output of Muxer, PTS TickOffset is time 0.
@@ -132,6 +134,9 @@ func (e *Excerpt) ReadPayload(reader *Reader, sample Sample) ([]byte, error) {
 func (e *Excerpt) WritePackets(
 	writer io.Writer, reader *Reader, timeRange media.TimeRange, isDisposable func(payload []byte) bool,
 ) error {
+	if e.ResetRepair != nil {
+		e.ResetRepair()
+	}
 	isHidden := e.findHiddenSamples(timeRange)
 	buffer := e.Muxer.BuildHeader()
 	for index, sample := range e.Samples {
