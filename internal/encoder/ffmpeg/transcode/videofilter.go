@@ -70,6 +70,9 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		if video.RefreshFrameCount > 0 {
 			condition += "+eq(pict_type,P)" // The decoder withholds frames until the refresh is complete.
 		}
+		if video.FlushedFrameDuration > 0 {
+			condition = "(" + condition + ")*gt(pts,0)" // ffmpeg 7 gives a flushed frame without a predecessor the timestamp 0.
+		}
 		filter = buildStartFilter(condition)
 	}
 	if filter += ",settb=AVTB"; video.IsCut {
