@@ -142,6 +142,8 @@ func TestTrueHDInATransportStreamPlays(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateFile(t, "m2ts",
 		"-f lavfi -i testsrc2=s=64x48:d=10 -f lavfi -i sine=d=2:r=48000,adelay=8s -ac 2 -c:a truehd -strict -2"))
+	_, err := title.encodeRun(t, firstAudioTrack, 2, 3)
+	title.expectDamageWithFFmpeg7(t, err)
 	require.Less(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 2))), float32(0.01))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))[:4096]), float32(0.05))
 	title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].ProgramID = 0 })
@@ -158,7 +160,7 @@ func TestReviewKeepsTrueHDWithoutASubstream(t *testing.T) {
 func TestOggThatWasCutWithinAGOPPlaysItsAudio(t *testing.T) {
 	t.Parallel()
 	whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=16 -f lavfi -i sine=d=16 -g 64")
-	title := probeTitle(t, generateFile(t, "ogv", "-ss 4.3 -i %s -c copy", writeTemporaryFile(t, "whole.ogv", whole)))
+	title := probeCutOgg(t, generateFile(t, "ogv", "-ss 4.3 -i %s -c copy", writeTemporaryFile(t, "whole.ogv", whole)))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))), float32(0.05))
 }
 
@@ -176,7 +178,7 @@ func TestCutOggPlaysNoAudioFromBeforeTheCut(t *testing.T) {
 			// The tone pauses from 0.6 s before the cut to 0.5 s after it.
 			whole := generateFile(t, "ogv", "-f lavfi -i testsrc2=s=64x48:d=8 -f lavfi -i sine=d=8:r=48000 "+
 				"-af volume=0:enable='between(t,%f,%f)' -g 64 -c:a %s", cutSeconds-0.6, cutSeconds+0.5, codec)
-			title := probeTitle(t, generateFile(t, "ogv", "-ss %f -i %s -c copy", cutSeconds, writeTemporaryFile(t, "whole.ogv", whole)))
+			title := probeCutOgg(t, generateFile(t, "ogv", "-ss %f -i %s -c copy", cutSeconds, writeTemporaryFile(t, "whole.ogv", whole)))
 			title.encodeWithInit(t, title.Manifest.Tracks[0].Track, 0)
 			samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 0))
 			toneIndex := slices.IndexFunc(samples, func(sample float32) bool { return sample > 0.05 })
@@ -192,7 +194,7 @@ func TestCutOggWhoseFirstOpusPagePrecedesTheCutPlays(t *testing.T) {
 	path := writeTemporaryFile(t, "whole.ogv", generateFile(t, "ogv",
 		"-f lavfi -i testsrc2=s=64x48:d=8 -f lavfi -i sine=d=8:r=48000 -af volume=0:enable='between(t,4.2,4.8)' -g 64 -c:a libopus"))
 	for _, selection := range []string{"-map 0", "-vn"} {
-		title := probeTitle(t, generateFile(t, "ogg", "-ss 4.3 -i %s -c copy %s", path, selection))
+		title := probeCutOgg(t, generateFile(t, "ogg", "-ss 4.3 -i %s -c copy %s", path, selection))
 		require.InDelta(t, 3.7, title.Manifest.Duration.Seconds(), 0.05, selection)
 		require.InDelta(t, 0.5, title.findToneStart(t, 0), 0.05, selection)
 	}

@@ -48,6 +48,7 @@ func TestThreadedDecodeOfFLVIgnoresDamageAfterItsSegment(t *testing.T) {
 	title := probeDamagedFLV(t, 2240, 2900)
 	title.threadCount = 8
 	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
+	title.expectDamageWithFFmpeg7(t, err)
 	require.NoError(t, err)
 	_, err = title.encodeRun(t, segment.Track360p, 1, 2)
 	require.ErrorIs(t, err, transcode.ErrDamagedFrame)
