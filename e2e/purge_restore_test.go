@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,10 @@ func TestPurgeOfADirectoryAfterARestoreDeletesItsLaterPacks(t *testing.T) {
 	fetchCurrentSegment(t, cluster, earlierName, 0)
 	require.Eventually(t, func() bool {
 		records, _ := filepath.Glob(filepath.Join(dataDirectory, "store-*", "cold-location.v1"))
-		return len(records) == 3
+		return len(records) == 3 && !slices.ContainsFunc(records, func(path string) bool {
+			record, _ := os.ReadFile(path)
+			return len(record) == 0
+		})
 	}, startTimeout, serverPollInterval, "the backup has the tier")
 	require.NoError(t, cluster.Stop())
 	copyStoreNodes(backupDirectory, dataDirectory)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -82,38 +81,53 @@ func (c *testCluster) stopAndUnmountEmptyColdTier(directory string) {
 	require.NoError(c.t, os.Mkdir(directory, 0o700))
 }
 
-func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
-	c, directory := startColdCluster(t)
-	c.stopAndUnmountEmptyColdTier(directory)
+// removeLocationRecords leaves the data directories as 97a6821 does.
+func (c *testCluster) removeLocationRecords() {
+	for _, n := range c.nodes {
+		require.NoError(c.t, os.Remove(filepath.Join(n.config.DataDirectory, "cold-location.v1")))
+	}
+}
+
+// requireMovesWaitForMount starts the nodes, and mounts the tier at directory once they have reported its outage.
+func (c *testCluster) requireMovesWaitForMount(directory string) {
 	startNodes(c.nodes...)
 	c.waitHealthy()
 	entries := c.publishTitle("a", 3)
 	c.setMinFreePercent(100)
-	require.Never(t, func() bool { return c.getStatus().ColdTier.IsWritable }, 2*time.Second, pollInterval)
+	require.Never(c.t, func() bool { return c.getStatus().ColdTier.IsWritable }, 2*time.Second, pollInterval)
 	c.waitForAdvice("not mounted")
-	require.NoError(t, os.Remove(directory), "nothing may be written to the mount point")
-	require.NoError(t, os.Rename(directory+".unmounted", directory))
+	require.NoError(c.t, os.Remove(directory), "nothing may be written to the mount point")
+	require.NoError(c.t, os.Rename(directory+".unmounted", directory))
 	c.moveEntries(entries)
+}
+
+func TestEmptyColdTierIsNotRecreatedOnItsMountPoint(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.stopAndUnmountEmptyColdTier(directory)
+	c.requireMovesWaitForMount(directory)
 }
 
 func TestEmptyColdTierIsNotRecreatedOnItsMountPointAfterAnUpgrade(t *testing.T) {
 	c, directory := startColdCluster(t)
 	c.stopAndUnmountEmptyColdTier(directory)
+	c.removeLocationRecords()
+	c.requireMovesWaitForMount(directory)
+}
+
+func TestEmptyColdTierIsReplacedAtANewLocationAfterAnUpgrade(t *testing.T) {
+	c, directory := startColdCluster(t)
+	c.stopAndUnmountEmptyColdTier(directory)
+	c.removeLocationRecords()
+	startNodes(c.nodes...)
+	c.waitForAdvice("not mounted")
+	stopNodes(c.nodes...)
+	newDirectory := t.TempDir()
 	for _, n := range c.nodes {
-		// 97a6821 writes no record of the location.
-		require.NoError(t, os.Remove(filepath.Join(n.config.DataDirectory, "cold-location.v1")))
+		n.config.ColdTier = newDirectory
 	}
 	startNodes(c.nodes...)
-	c.waitHealthy()
-	c.publishTitle("a", 3)
-	c.setMinFreePercent(100)
-	var symptom error
-	for deadline := time.Now().Add(10 * time.Second); symptom == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if len(listPackFiles(directory)) > 0 {
-			symptom = errors.New("a pack was written to the bare mount point")
-		}
-	}
-	knownbug.Report(t, symptom)
+	c.moveEntries(c.publishTitle("a", 1))
+	require.NotEmpty(t, listPackFiles(newDirectory))
 }
 
 func TestEmptyColdTierIsReplacedAtANewLocation(t *testing.T) {

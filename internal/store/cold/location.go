@@ -156,16 +156,28 @@ func (t *Tier) formatLocationRecord() string {
 	return strings.TrimRight(t.Location, "/") + "\n"
 }
 
-// loadLocationRecord deletes the record of an earlier location.
+// loadLocationRecord leaves an empty record unless the node expects the marker at its location.
+// So only a new node and the data of 97a6821 have no record.
 func (t *Tier) loadLocationRecord() error {
 	record, err := os.ReadFile(t.LocationRecordPath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		var initial string
+		// 97a6821 can have shared its tier in this directory, which may now be a bare mount point.
+		if t.index.GetState().ColdTier.ID != 0 && t.Location != "" && !t.objects.IsRemote() {
+			initial = t.formatLocationRecord()
+			t.expectsMarker.Store(true)
+		}
+		if err := t.writeLocationRecord(initial); err != nil { // A node with a full disk must start.
+			t.Logger.Warn("could not record the location of the cold tier", "error", err)
+		}
 	case err == nil && string(record) != t.formatLocationRecord():
-		return os.Remove(t.LocationRecordPath)
+		if len(record) > 0 {
+			return os.Truncate(t.LocationRecordPath, 0)
+		}
+	default:
+		t.expectsMarker.Store(true) // A record that cannot be read may name this location.
 	}
-	t.expectsMarker.Store(true) // A record that cannot be read may name this location.
 	return nil
 }
 
@@ -174,10 +186,14 @@ func (t *Tier) saveLocationRecord() error {
 	if record, _ := os.ReadFile(t.LocationRecordPath); string(record) == t.formatLocationRecord() {
 		return nil
 	}
+	return t.writeLocationRecord(t.formatLocationRecord())
+}
+
+func (t *Tier) writeLocationRecord(record string) error {
 	file, err := os.OpenFile(t.LocationRecordPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(t.formatLocationRecord())
+	_, err = file.WriteString(record)
 	return errors.Join(err, file.Close(), database.SyncParent(vfs.Default, t.LocationRecordPath))
 }

@@ -150,7 +150,10 @@ func New(config Config) (*Tier, error) {
 		t.Logger.Warn("could not load the list of damaged packs, which `playhead verify` finds again", "error", err)
 	}
 	t.registerMetrics()
-	return t, errors.Join(err, t.loadLocationRecord())
+	if err != nil {
+		return t, err
+	}
+	return t, t.loadLocationRecord()
 }
 
 // Run checks the tier, moves objects and deletes unreferenced packs until ctx is done.
