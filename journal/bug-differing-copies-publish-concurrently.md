@@ -17,5 +17,11 @@ age files and chunks pay nothing.
 
 **Test.** `TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible`.
 
-**Open.** `TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents` shows what remains, and is an expected failure. No fix was tried: it needs a
-commit that is conditional on the absence of the record of several copies, or an announcement for every publish from a single copy too.
+**Open.** `TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents` shows what remains, and is an expected failure.
+
+**Rejected attempt.** Publishes from a single copy also announced their reads. That test then showed no mix, but `TestTrustedOlderCopyIsOnlySampled`
+failed on the additional entries. Every plain file would pay up to one more commit and index entry for each publish. An announcement names no copy, so each
+worker on a shared file system would also read all blocks that the others have encoded before it publishes, which delays seeks. That delay was not measured.
+
+**Not tried.** Announcements that name their copy, or a commit that is conditional on the absence of the record of several copies. They change a stored
+format or a command of the replicated index.
