@@ -9,5 +9,9 @@
   still ends with an unmarked version. The same run answers 404.
 - **Cost:** during a disagreement, two more markers for each gateway that starts, or that reloads the title's state after an eviction.
 - **Test:** `TestDeletionIsRecordedAfterGatewaysHaveDisagreed`.
-- **Open:** if the outdated gateway stops after such a disagreement, the other does not mark the version again, and a source outage serves it.
-  `TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped` is an expected failure. No fix was tried.
+- **Open:** if the outdated gateway stops after such a disagreement, a source outage serves the version until the other marks it again.
+  `TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped` is an expected failure.
+- **Partial fix:** the other gateway never marked it again. It now does so at a request after 5 minutes, and doubles that delay each time, which adds
+  about 16 markers in the first day. `TestDeletionIsRecordedAgainWithExponentialBackoff` shows it.
+- **Why a delay remains:** only a new mark reveals whether the outdated gateway still undoes it, so a fixed delay needs markers in proportion to the
+  duration of the disagreement. Limiting the undoing instead would answer 404 for a present title if the marking gateway is the outdated one.

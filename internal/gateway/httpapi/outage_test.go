@@ -210,24 +210,72 @@ func TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped(t *testing.T) {
 	knownbug.Expect(t, symptom)
 }
 
-func TestIdleGatewayWhoseAuditFailedServesNoReplacedVersion(t *testing.T) {
-	var symptom error
+func TestDeletionIsRecordedAgainWithExponentialBackoff(t *testing.T) {
 	runTest(t, func(h *harness) {
-		h = h.playRevision("second")
-		synctest.Wait()
-		h.catalog.setRevision(filmName, "third")
-		h.publishManifest(segment.NewTitleRef(filmID, "third", profile, 0), filmManifest, false)
-		time.Sleep(time.Minute)
-		h.store.setListingError(errors.New("the store has no leader"))
-		replaced := decodeResponse[client.Title](h, h.sendGet(filmURL)).Version
-		synctest.Wait()
-		h.store.setListingError(nil)
-		h.startSourceOutage(h.playRevision("fourth"))
-		if decodeResponse[client.Title](h, h.sendGet(filmURL)).Version == replaced {
-			symptom = errors.New("the version that another gateway has marked as replaced is served")
+		h = h.exhaustDeletionMarkers()
+		for _, expected := range []struct {
+			delay       time.Duration
+			markerIndex uint32
+		}{{5 * time.Minute, 66}, {10 * time.Minute, 68}} {
+			key := film.Key(segment.TrackDeletions, expected.markerIndex)
+			time.Sleep(expected.delay - 4*time.Minute)
+			h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+			restarted := h.restartGateway()
+			require.NotContains(h, restarted.store.objects, key)
+
+			time.Sleep(4 * time.Minute)
+			h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
+			restarted = h.restartGateway()
+			require.Contains(h, restarted.store.objects, key)
+			h.store.publishObject(film.Key(segment.TrackDeletions, expected.markerIndex+1), []byte("undone"), false)
 		}
 	})
-	knownbug.Expect(t, symptom)
+}
+
+// playRevisionWithoutAudit returns a gateway that has seen film change to revision while it could not list the store.
+func (h *harness) playRevisionWithoutAudit(revision string) (*harness, client.Title) {
+	h = h.playRevision("second")
+	synctest.Wait()
+	h.catalog.setRevision(filmName, revision)
+	h.publishManifest(segment.NewTitleRef(filmID, revision, profile, 0), filmManifest, false)
+	time.Sleep(time.Minute)
+	h.store.setListingError(errors.New("the store has no leader"))
+	title := decodeResponse[client.Title](h, h.sendGet(filmURL))
+	synctest.Wait()
+	h.store.setListingError(nil)
+	return h, title
+}
+
+func TestIdleGatewayWhoseAuditFailedServesNoReplacedVersion(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h, _ = h.playRevisionWithoutAudit("third")
+		h.startSourceOutage(h.playRevision("fourth"))
+		h.requireProblem(h.sendGet(filmURL), 503, "busy")
+
+		h.catalog.setHung(false)
+		time.Sleep(time.Minute)
+		expected := segment.NewTitleRef(filmID, "fourth", profile, 0).Version.String()
+		require.Equal(h, expected, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+	})
+}
+
+func TestIdleGatewayWhoseAuditFailedServesNoDeletedTitle(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h, _ = h.playRevisionWithoutAudit("third")
+		other := h.restartGateway()
+		other.catalog.setRevision(filmName, "")
+		other.requireProblem(other.sendGet(filmURL), 404, "title_not_found")
+		h.startSourceOutage(other)
+		h.requireProblem(h.sendGet(filmURL), 503, "busy")
+	})
+}
+
+func TestIdleGatewayWhoseAuditFailedServesItsUnmarkedVersion(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h, title := h.playRevisionWithoutAudit("third")
+		h.startSourceOutage(h)
+		require.Equal(h, title.Version, decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+	})
 }
 
 func TestSlowAuditDoesNotRecordADeletionThatHasEnded(t *testing.T) {

@@ -17,9 +17,11 @@ import (
 
 const (
 	// maxMarkerCount bounds what gateways store while their copies of the source disagree.
-	// Beyond it, a gateway marks a version once for each change that it sees in the source. It can always undo a mark.
-	maxMarkerCount = 64
-	recordTimeout  = time.Second
+	// Beyond it, a gateway marks a version once for each change that it sees in the source, and again after
+	// firstRemarkDelay, which doubles each time. It can always undo a mark.
+	maxMarkerCount   = 64
+	firstRemarkDelay = 5 * time.Minute
+	recordTimeout    = time.Second
 	// auditTimeout bounds the update of the markers of all versions of a title.
 	auditTimeout = 10 * time.Second
 	// maxMarkerUpdates bounds the concurrent listings.
@@ -27,6 +29,12 @@ const (
 	// A client can name any number of missing titles. These limit their audits per second, unless the gateway saw the deletion.
 	missingTitleAuditRate, missingTitleAuditBurst = 20, 100
 )
+
+// excessMarker is the latest mark that a gateway has stored beyond maxMarkerCount.
+type excessMarker struct {
+	storedAt    time.Time
+	remarkDelay time.Duration
+}
 
 // startAudit brings what the store says about title id up to date with status, the latest, in
 // the background. The next refresh of the status repeats an audit that failed or was skipped.
@@ -157,13 +165,15 @@ func (r *Resolver) recordDeletion(ctx context.Context, id string, version segmen
 
 func (r *Resolver) addMarker(ctx context.Context, key segment.Key, status sourceStatus) error {
 	isExcess, track := key.Index >= maxMarkerCount && key.Index%2 == 0, key.Title.Key(key.Track, 0)
-	if _, isRepeated := status.excessMarkerTracks.Load(track); isExcess && isRepeated {
+	stored, _ := status.excessMarkerTracks.Load(track)
+	previous, _ := stored.(excessMarker)
+	if isExcess && time.Since(previous.storedAt) < previous.remarkDelay {
 		return fmt.Errorf("marker %s exceeds the limit of %d", key, maxMarkerCount)
 	}
 	content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
 	_, _, err := r.config.Store.PublishContent(ctx, key, content)
 	if err == nil && isExcess {
-		status.excessMarkerTracks.Store(track, true)
+		status.excessMarkerTracks.Store(track, excessMarker{time.Now(), max(firstRemarkDelay, 2*previous.remarkDelay)})
 	}
 	return err
 }
@@ -176,6 +186,12 @@ func (r *Resolver) readMarker(ctx context.Context, id string, version segment.Ti
 	defer title.Release()
 	err := title.WaitUntilSynchronized(ctx)
 	return isMarked(title, track), err
+}
+
+// hasMarker is readMarker for a caller that needs no answer from an unreachable store.
+func (r *Resolver) hasMarker(ctx context.Context, id string, version segment.TitleVersion, track segment.Track) bool {
+	isFound, _ := r.readMarker(ctx, id, version, track)
+	return isFound
 }
 
 func isMarked(title *storeview.Title, track segment.Track) bool {

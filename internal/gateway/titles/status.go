@@ -32,7 +32,7 @@ type sourceStatus struct {
 	chunks                         endChunks
 	// isUnrecorded is shared by consecutive equal statuses. While it is set, the markers may be older than the status.
 	isUnrecorded *atomic.Bool
-	// excessMarkerTracks is shared likewise. It holds the tracks in which the status has a marker beyond maxMarkerCount.
+	// excessMarkerTracks is shared likewise. It holds an excessMarker for each track in which the status has one.
 	excessMarkerTracks *sync.Map
 	// wasPresent means that this gateway saw the title before it was missing.
 	wasPresent bool
@@ -68,7 +68,12 @@ func (r *Resolver) RequirePresence(ctx context.Context, id string, version segme
 	if status.err == nil && status.value.notFoundErr != nil && status.value.isUnrecorded != nil {
 		r.recordDeletion(ctx, id, version, status.value)
 	}
-	if status.err == nil || status.value.isNewerThanMarkers() {
+	if status.err == nil {
+		return status.value.notFoundErr
+	} else if status.value.isNewerThanMarkers() {
+		if status.value.hasTitle() && r.hasMarker(ctx, id, version, segment.TrackDeletions) {
+			return status.err // Only the source can tell whether the marker or the status is outdated.
+		}
 		return status.value.notFoundErr
 	}
 	if isDeleted, err := r.readMarker(ctx, id, version, segment.TrackDeletions); err != nil || !isDeleted {

@@ -17,23 +17,25 @@ type storedVersion struct {
 
 // needsStoredStatus reports whether the source has not answered, and other gateways may have seen more than status holds.
 func (r *Resolver) needsStoredStatus(ctx context.Context, status *observation[sourceStatus]) bool {
-	if status.err == nil || status.value.isNewerThanMarkers() {
+	if status.err == nil {
 		return false
 	} else if !status.value.hasTitle() {
-		return true
+		return !status.value.isNewerThanMarkers()
 	}
 	title, err := r.skipEndedGenerations(ctx, status.value.title)
 	if err != nil {
 		return false // The caller fails in the same way.
 	}
 	title = r.findSurvivingVersion(ctx, title)
-	isReplaced, _ := r.readMarker(ctx, title.ID, title.TitleVersion, segment.TrackReplacements)
-	return isReplaced
+	return r.hasMarker(ctx, title.ID, title.TitleVersion, segment.TrackReplacements)
 }
 
 // restoreStatus replaces outdated, the status of title id, with the version that any gateway saw last. That has
-// no revision if its manifest has no origin. The result is zero if the store names no version.
+// no revision if its manifest has no origin. The result is zero if the store names no version, or if outdated is unrecorded.
 func (r *Resolver) restoreStatus(ctx context.Context, id string, outdated sourceStatus) (restored sourceStatus) {
+	if outdated.isNewerThanMarkers() {
+		return restored // Only the source can tell whether the markers or the status are outdated.
+	}
 	versions := r.listStoredVersions(ctx, id)
 	index := slices.IndexFunc(versions, func(version storedVersion) bool {
 		_, isSubtitleVersion := version.title.GetSidecarRevision()
