@@ -27,6 +27,8 @@ type passage struct {
 	Start, End time.Duration
 	// AudioLead is how long before Start its audio can play, beside the last GOP of the passage before it.
 	AudioLead time.Duration `json:",omitempty"`
+	// AudioRanges, if set, omits the end of Ranges, where the same stream has the audio of later passages.
+	AudioRanges container.Passage `json:",omitempty"`
 	// FirstPage is added to the page numbers in Data.
 	FirstPage uint32
 	Data      titleData
@@ -117,6 +119,9 @@ func (r *titleReader) encodeJoinedAudio(ctx context.Context, job *transcode.Job)
 		if tracks := description.ListAudioTracks(); len(tracks) > 0 {
 			if ordinal >= len(tracks) {
 				ordinal = findDefaultAudio(tracks)
+			}
+			if current.AudioRanges != nil {
+				current.Ranges = current.AudioRanges
 			}
 			sources = append(sources, transcode.AudioSource{
 				Streams: tracks[ordinal], Origin: description.Origin, TryInputs: r.openPassage(ctx, job, current).tryInputs,

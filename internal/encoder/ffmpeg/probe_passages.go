@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/joined"
@@ -83,10 +82,8 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if index+1 < len(probes) && errs[index+1] == nil {
-			if err := p.completeLastGOP(ctx, probed, probes[index+1]); err != nil {
-				return err
-			}
+		if err := p.completeLastGOP(ctx, probed, probes[index+1:]); err != nil {
+			return err
 		}
 		p.addPassage(probed)
 		warnings = append(warnings, probed.data.Description.Warnings...)
@@ -102,7 +99,8 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 // passageProbe is the probe of one passage.
 type passageProbe struct {
 	*titleProbe
-	ranges container.Passage
+	// audioRanges is passage.AudioRanges.
+	ranges, audioRanges container.Passage
 	// audioLead is passage.AudioLead.
 	duration, audioLead time.Duration
 }
@@ -128,48 +126,11 @@ func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage)
 	return &passageProbe{titleProbe: probed, ranges: ranges, duration: manifest.Duration}, nil
 }
 
-// completeLastGOP gives current the video that precedes the first keyframe of next, if only the audio changes between them.
-// next then starts with that keyframe, and its audio earlier.
-func (p *titleProbe) completeLastGOP(ctx context.Context, current, next *passageProbe) error {
-	own, later := current.data.Description, next.data.Description
-	if own.Format != media.FormatMPEGTS && own.Format != media.FormatFLV || own.Video == nil || later.Video == nil ||
-		own.Video.Codec != later.Video.Codec || own.Video.ID != later.Video.ID {
-		return nil
-	}
-	keyframe, err := probe.Scanner{Runner: p.runner, Source: next.source, Description: later}.FindLateKeyframe(ctx)
-	if keyframe == nil || err != nil {
-		return err
-	}
-	ranges := slices.Clone(current.ranges)
-	ranges[len(ranges)-1].End = next.ranges.FindSourceOffset(keyframe.Offset)
-	completed, err := p.probePassage(ctx, ranges)
-	if problem.GetCode(err) == problem.UnsupportedMedia {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	video, skipped := completed.data.Description.Video, keyframe.Time-later.Origin
-	if video == nil || video.End <= own.Video.End || skipped >= next.duration {
-		return nil // The timestamps restart.
-	}
-	if current.data.Program != nil {
-		current.data.Program.EndOffset = current.ranges.CountBytes()
-	}
-	audioEnd := own.Origin
-	for _, audio := range own.Audio {
-		audioEnd = max(audioEnd, audio.End)
-	}
-	own.Video.End, current.data.Layout = video.End, completed.data.Layout
-	current.ranges, current.duration = ranges, video.End-own.Origin
-	later.Video.Start, later.Origin = keyframe.Time, keyframe.Time
-	next.duration, next.audioLead = next.duration-skipped, max(video.End-audioEnd, 0)
-	return nil
-}
-
 // addPassage lets a passage follow the others.
 func (p *titleProbe) addPassage(probed *passageProbe) {
 	added := passage{
-		Ranges: probed.ranges, AudioLead: probed.audioLead, FirstPage: p.pages.AddPages(probed.pages...), Data: probed.data,
+		Ranges: probed.ranges, AudioRanges: probed.audioRanges, AudioLead: probed.audioLead,
+		FirstPage: p.pages.AddPages(probed.pages...), Data: probed.data,
 	}
 	if count := len(p.data.Passages); count > 0 {
 		added.Start = p.data.Passages[count-1].End

@@ -147,6 +147,15 @@ func (s Scanner) FindLateKeyframe(ctx context.Context) (keyframe *LateKeyframe, 
 	return keyframe, err
 }
 
+// LacksKeyframe reports whether the video is shorter than the longest GOP, and has no keyframe.
+func (s Scanner) LacksKeyframe(ctx context.Context) (bool, error) {
+	packetCount, hasKeyframe := 0, false
+	err := s.scanVideo(ctx, func(packet scanRecord) {
+		packetCount, hasKeyframe = packetCount+1, hasKeyframe || strings.HasPrefix(packet.getField("flags"), "K")
+	}, "-read_intervals", "%+#"+strconv.Itoa(maxGOPFrameCount), "-show_entries", "packet=flags")
+	return !hasKeyframe && packetCount < maxGOPFrameCount, err
+}
+
 // FindSecondKeyframe returns the PTS of the second keyframe, or container.ErrUnsupported if none is near the start.
 func (s Scanner) FindSecondKeyframe(ctx context.Context) (time.Duration, error) {
 	var times []time.Duration
