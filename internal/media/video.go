@@ -77,9 +77,6 @@ type Video struct {
 	HasSparseEnd bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
 	X264Build int `json:",omitempty"`
-	// RefreshFrameCount is set if H.264 without reordering has periodic intra refresh, whose recovery points the decoder does
-	// not flag as keyframes. It outputs the first frame at most this many frames after one.
-	RefreshFrameCount int `json:",omitempty"`
 	// FrameRate is the constant output rate.
 	FrameRate segment.FrameRate
 	// SourceFrameDuration is the nominal duration of a source frame, at most that of an output frame.
@@ -137,15 +134,6 @@ func (v *Video) HasGStreamerOffset() bool { return v.DecoderDelay == GStreamerVi
 // frame gets the DTS of the packet that flushes it from the reorder buffer.
 func (v *Video) UseDecodeTimes() {
 	v.DecoderDelay = time.Duration(v.ReorderDepth) * v.SourceFrameDuration
-}
-
-// AdoptRecoveryFrameCount sets RefreshFrameCount for an intra refresh that takes count frames, unless it is set or count is 0.
-// It ignores reordered video, of which the decoder outputs incomplete frames after some recovery points.
-func (v *Video) AdoptRecoveryFrameCount(count int) {
-	const maxBFrameCount = 16
-	if v.RefreshFrameCount == 0 && count > 0 && v.ReorderDepth == 0 {
-		v.RefreshFrameCount = count + maxBFrameCount
-	}
 }
 
 // GetCountedFrameDuration returns the duration of each frame of video that is timed by counting frames.

@@ -1,9 +1,22 @@
 package ffmpeg
 
 import (
+	"sync/atomic"
+
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
+
+// watchOrientationMessages returns a flag that a summarized packet with an effective display orientation message sets.
+func (s *parameterSearch) watchOrientationMessages() *atomic.Bool {
+	hasMessage, format := new(atomic.Bool), container.InferPacketFormat(s.data.Description)
+	s.visitPacket = func(payload []byte) {
+		if s.video.FollowsOrientationMessages() && format.HasOrientationMessage(payload) {
+			hasMessage.Store(true)
+		}
+	}
+	return hasMessage
+}
 
 // findInheritedOrientations reads every packet, and returns media.Video.InheritedOrientations.
 func (s *parameterSearch) findInheritedOrientations() (media.OrientationTable, error) {

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -261,9 +260,8 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	if search == nil {
 		return nil
 	}
-	hasOrientationMessage, recoveryFrameCount := search.watchMessages()
+	hasOrientationMessage := search.watchOrientationMessages()
 	packets, err := p.summarizeForProbe(ctx, search)
-	video.AdoptRecoveryFrameCount(int(recoveryFrameCount.Load()))
 	if err == nil && video.HasAllInheritedSets && hasOrientationMessage.Load() {
 		video.InheritedOrientations, err = search.withReader(container.NewReader(p.source)).findInheritedOrientations()
 	}
@@ -284,24 +282,6 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 			"the keyframes inherit more than %d bytes of parameter sets from earlier packets", maxInheritedSetBytes)
 	}
 	return err
-}
-
-// watchMessages returns whether a summarized packet has an effective display orientation message, and the
-// highest result of container.PacketFormat.CountRecoveryFrames.
-func (s *parameterSearch) watchMessages() (hasOrientationMessage *atomic.Bool, recoveryFrameCount *atomic.Int64) {
-	hasOrientationMessage, recoveryFrameCount = new(atomic.Bool), new(atomic.Int64)
-	format := container.InferPacketFormat(s.data.Description)
-	s.visitPacket = func(payload []byte) {
-		if s.video.FollowsOrientationMessages() && format.HasOrientationMessage(payload) {
-			hasOrientationMessage.Store(true)
-		}
-		for count := int64(format.CountRecoveryFrames(payload)); ; {
-			if highest := recoveryFrameCount.Load(); count <= highest || recoveryFrameCount.CompareAndSwap(highest, count) {
-				return
-			}
-		}
-	}
-	return hasOrientationMessage, recoveryFrameCount
 }
 
 // hasOpenGOPs reports whether the second indexed keyframe or, if that is damaged, the last is no IDR picture.

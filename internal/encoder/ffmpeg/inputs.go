@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
@@ -133,7 +132,7 @@ func (r *titleReader) addDecoderOptions(in input.Input, timeRange media.TimeRang
 		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
 		options = append(options, "-codec_whitelist", "none", "-codec_whitelist:v", video.Codec, "-strict", "1")
 	}
-	if video.HasSparseEnd && in.MayStartLate && video.RefreshFrameCount == 0 {
+	if video.HasSparseEnd && in.MayStartLate {
 		// This keeps the frames that media.RecoveryPacketCount describes. The filters drop those before the keyframe.
 		options = append(options, "-flags", "+output_corrupt")
 	}
@@ -164,9 +163,6 @@ func keepEveryPacket([]byte) (isDisposable bool) { return false }
 
 func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input, error) {
 	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, timeRange.Kind == segment.KindVideo
-	if isVideo && video.RefreshFrameCount > 0 {
-		timeRange.Start = min(timeRange.Start, video.End) - time.Duration(video.RefreshFrameCount)*video.SourceFrameDuration
-	}
 	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
 	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
 	if isOpenGOP {
@@ -189,22 +185,22 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 	return r.buildVideoInput(reader, excerpt, timeRange, inheritsSets), nil
 }
 
-// extendOpenGOP returns an excerpt with media.RecoveryPacketCount packets after its recovery, or one that starts with an IDR.
+// extendOpenGOP returns an excerpt with at least media.RecoveryPacketCount packets, or one that starts with an IDR picture.
 // A short timeRange grows forwards, or backwards at the end of the stream, and every packet is then decoded.
 func (r *titleReader) extendOpenGOP(
 	reader *container.Reader, excerpt *container.Excerpt, timeRange *media.TimeRange,
 ) (_ *container.Excerpt, err error) {
 	video := r.data.Description.Video
 	start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
-	minCount := media.RecoveryPacketCount + video.RefreshFrameCount
-	if start+4*duration <= min(timeRange.End, video.End) && len(excerpt.Samples) >= max(4*media.RecoveryPacketCount, minCount) {
+	if start+4*duration <= min(timeRange.End, video.End) && len(excerpt.Samples) >= 4*media.RecoveryPacketCount {
 		return excerpt, nil
 	}
 	for ; ; duration *= 2 { // Frames can last longer than the nominal duration.
 		timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
 		excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, *timeRange)
 		coversVideo := timeRange.Start <= video.Start && timeRange.End >= video.End
-		if err != nil || len(excerpt.Samples) >= minCount || coversVideo || startsWithIDR(reader, excerpt, video.NALLengthSize) {
+		if err != nil || len(excerpt.Samples) >= media.RecoveryPacketCount || coversVideo ||
+			startsWithIDR(reader, excerpt, video.NALLengthSize) {
 			return excerpt, err
 		}
 	}

@@ -1,9 +1,6 @@
 package ffmpeg
 
 import (
-	"bytes"
-	"fmt"
-	"io"
 	"slices"
 	"testing"
 
@@ -14,61 +11,14 @@ import (
 
 func TestSeekInIntraRefreshReadsOnlyNearbyPackets(t *testing.T) {
 	t.Parallel()
-	for extension, options := range map[string]string{"mp4": "-bf 0", "mkv": "-bf 0"} {
-		title := probeTitle(t, generateFile(t, extension, "-f lavfi -i color=s=%dx2:d=8 -vf format=gray,"+
-			"geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',scale=160:96:flags=neighbor,setsar=1,format=yuv420p,loop=9:200,setpts=N/25/TB "+
-			"-c:v libx264 -preset veryfast -intra-refresh 1 -g 25 -sc_threshold 0 -b:v 2M -maxrate 2M -bufsize 1M -nal-hrd cbr %s",
-			barCount, options))
-		for _, index := range []int{21, 39} {
-			title.file.readBytes.Store(0)
-			numbers := decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, uint32(index)))
-			require.Equal(t, listNumbers(index%4*50, index%4*50+50), numbers)
-			require.Less(t, title.file.readBytes.Load(), title.file.Size()/3)
-		}
-	}
-}
-
-// generateUnnamedRefresh returns 80 s of H.264 with an intra refresh every period frames, which only its recovery points state.
-func generateUnnamedRefresh(t *testing.T, extension string, period int, options string) []byte {
-	data := generateFile(t, extension, "-f lavfi -i color=s=%dx2:d=8 -vf format=gray,"+
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=s=%dx2:d=8 -vf format=gray,"+
 		"geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',scale=160:96:flags=neighbor,setsar=1,format=yuv420p,loop=9:200,setpts=N/25/TB "+
-		"-c:v libx264 -preset veryfast -intra-refresh 1 -g %d -sc_threshold 0 -b:v 2M -maxrate 2M -bufsize 1M -nal-hrd cbr %s",
-		barCount, period, options)
-	require.Contains(t, string(data), "keyint=")
-	return bytes.Replace(data, []byte("keyint="), []byte("??????="), 1)
-}
-
-// measureSeek checks the frames of the segment at index, and returns the bytes that its encode reads.
-func (title *testTitle) measureSeek(t *testing.T, index int) (readBytes int64) {
+		"-c:v libx264 -preset veryfast -intra-refresh 1 -g 25 -sc_threshold 0 -b:v 2M -maxrate 2M -bufsize 1M -nal-hrd cbr -bf 0",
+		barCount))
 	title.file.readBytes.Store(0)
-	numbers := decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, uint32(index)))
-	require.Equal(t, listNumbers(index%4*50, index%4*50+50), numbers)
-	return title.file.readBytes.Load()
-}
-
-func TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets(t *testing.T) {
-	t.Parallel()
-	for _, source := range []struct {
-		extension, options string
-		period             int
-	}{{"mp4", "-bf 0", 25}, {"mkv", "-bf 0", 150}, {"ts", "-bf 0", 25}} {
-		t.Run(fmt.Sprint(source), func(t *testing.T) {
-			t.Parallel()
-			title := newTestTitle(t, generateUnnamedRefresh(t, source.extension, source.period, source.options))
-			title.file.sparseReader = io.NewSectionReader(bytes.NewReader(title.file.data), 0, title.file.Size())
-			probeWithCopies(t, title)
-			for _, index := range []int{21, 30} {
-				require.Less(t, title.measureSeek(t, index), title.file.Size()/2)
-			}
-		})
-	}
-}
-
-func TestSeekInUnindexedIntraRefreshWithALongPeriodReadsOnlyNearbyPackets(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateUnnamedRefresh(t, "ts", 150, "-bf 0"))
-	readBytes := title.measureSeek(t, 2)
-	expectSymptom(t, readBytes > title.file.Size(), "the seek reads %d bytes of a source of %d", readBytes, title.file.Size())
+	require.Equal(t, listNumbers(50, 100), decodeFrameNumbers(t, title.encodeWithInit(t, segment.Track360p, 21)))
+	readBytes := title.file.readBytes.Load()
+	expectSymptom(t, readBytes >= title.file.Size()/3, "the seek reads %d bytes of a source of %d", readBytes, title.file.Size())
 }
 
 func TestRecordingThatStartsWithinAnIntraRefreshHasVideo(t *testing.T) {
@@ -133,5 +83,13 @@ func TestVariableRateIntraRefreshKeepsItsLastFrames(t *testing.T) {
 	for _, options := range []string{"-g 10 -bf 3", "-g 10 -bf 0"} {
 		title := probeRefreshedBars(t, "mkv", "select='lt(n,100)+not(mod(n,20))'", options)
 		require.Equal(t, []int{440, 460, 480}, slices.Compact(title.decodeBars(t, 9)), options)
+	}
+}
+
+func TestSeekInLowLatencyIntraRefreshShowsOnlyCompleteFrames(t *testing.T) {
+	t.Parallel()
+	title := probeRefreshedBars(t, "flv", "null", "-threads 1 -preset veryfast -tune zerolatency -g 48")
+	for index := range 10 {
+		require.Equal(t, listNumbers(50*index, 50*index+50), title.decodeBars(t, uint32(index)))
 	}
 }

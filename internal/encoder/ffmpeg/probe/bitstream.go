@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -27,8 +26,6 @@ const (
 
 var (
 	x264Name = regexp.MustCompile(`x264 - core (\d{1,3})\D`)
-	// x264RefreshPeriod matches the options of x264, which follow its name.
-	x264RefreshPeriod = regexp.MustCompile(` keyint=(\d{1,4}) [ -~]* intra_refresh=1 `)
 	// proprietaryDolbyVisionProfiles store IPT colour, which only per-frame metadata
 	// maps to a picture, unless they declare a compatible base layer.
 	proprietaryDolbyVisionProfiles = []int{1, 3, 5, 10, 20}
@@ -44,8 +41,6 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 	}
 	if report.Codec == "h264" {
 		if err := s.findX264Build(report); err != nil {
-			return err
-		} else if err := s.findIntraRefresh(report); err != nil {
 			return err
 		}
 	}
@@ -116,38 +111,16 @@ func (s Scanner) readContainerColors(ctx context.Context) error {
 	return nil
 }
 
-func (s Scanner) readPacketHead(packet entryReport) ([]byte, error) {
-	data, err := io.ReadAll(io.NewSectionReader(s.Source, packet.Position, x264NameSearchBytes))
+func (s Scanner) findX264Build(report *streamReport) error {
+	data, err := io.ReadAll(io.NewSectionReader(s.Source, report.packets[0].Position, x264NameSearchBytes))
 	if s.Description.Format == media.FormatMPEGTS {
 		data = mpeg.RemoveTransportHeaders(data)
 	}
-	return data, err
-}
-
-// findIntraRefresh examines the last of the first keyframes of a transport stream, which ffprobe has read.
-func (s Scanner) findIntraRefresh(report *streamReport) error {
-	for _, packet := range slices.Backward(report.packets) {
-		if s.Description.Format == media.FormatMPEGTS && strings.HasPrefix(packet.Flags, "K") {
-			head, err := s.readPacketHead(packet)
-			s.Description.Video.AdoptRecoveryFrameCount(container.InferPacketFormat(s.Description).CountRecoveryFrames(head))
-			return err
-		}
-	}
-	return nil
-}
-
-func (s Scanner) findX264Build(report *streamReport) error {
-	data, err := s.readPacketHead(report.packets[0])
 	if match := x264Name.FindSubmatch(data); match != nil {
 		build, _ := strconv.Atoi(string(match[1]))
 		if build < firstConformingX264Build || build < firstConforming444X264Build && strings.Contains(report.Profile, "4:4:4") {
 			s.Description.Video.X264Build = build
 		}
-	}
-	if match := x264RefreshPeriod.FindSubmatch(data); match != nil {
-		const macroblockSize = 16
-		period, _ := strconv.Atoi(string(match[1]))
-		s.Description.Video.AdoptRecoveryFrameCount(min(period, report.Width/macroblockSize))
 	}
 	return err
 }

@@ -67,9 +67,6 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		} else if video.Codec == "h264" && in.Command.Feed == nil {
 			condition = fmt.Sprintf("key*lt(t,%f)", (video.End - in.TimestampOffset - video.ComputeRecoveryDuration()).Seconds())
 		}
-		if video.RefreshFrameCount > 0 {
-			condition += "+eq(pict_type,P)" // The decoder withholds frames until the refresh is complete.
-		}
 		if video.FlushedFrameDuration > 0 {
 			condition = "(" + condition + ")*gt(pts,0)" // ffmpeg 7 gives a flushed frame without a predecessor the timestamp 0.
 		}
