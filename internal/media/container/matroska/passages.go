@@ -131,12 +131,12 @@ func (m *Metadata) mayRestart(reader *container.Reader) (bool, error) {
 		return true, nil
 	}
 	headEnd := min(m.firstCluster+headBytes, reader.Size())
-	offset, err := reader.FindSignature(m.firstCluster, headEnd, ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
-	if offset < headEnd || err != nil {
+	if isJoined, err := hasEBMLHeader(reader, m.firstCluster, headEnd); isJoined || err != nil {
 		return true, err
 	}
 	// A restart shows if the recording before it is longer than the distance of the samples, so that distance grows with the offset.
 	last, err := (&Index{FirstCluster: m.firstCluster}).findClusterBefore(reader, reader.Size(), 0)
+	previous := container.Sample{Offset: m.firstCluster}
 	for offset, latest := m.firstCluster, int64(0); err == nil; {
 		var cluster container.Sample
 		if cluster, err = findLaterCluster(reader, offset); err != nil || cluster.Offset >= reader.Size() {
@@ -144,10 +144,28 @@ func (m *Metadata) mayRestart(reader *container.Reader) (bool, error) {
 		} else if time.Duration(latest-cluster.PTS)*m.getTickDuration() > maxClusterReordering {
 			return true, nil
 		}
+		// After a start with a high bit rate, another recording can reach the time of previous before the next sample.
+		elapsed := int64(float64(cluster.Offset-previous.Offset) / float64(max(last.Offset, 1)) * float64(last.PTS))
+		if time.Duration(previous.PTS-elapsed)*m.getTickDuration() <= maxClusterReordering {
+			start, end := max(previous.Offset, headEnd), min(cluster.Offset, container.MaxScannedBytes)
+			if isJoined, err := hasEBMLHeader(reader, start, end); isJoined || err != nil {
+				return true, err
+			}
+		}
+		previous = cluster
 		next := min(cluster.Offset+min(cluster.Offset/2, reader.Size()/container.SampleCount), last.Offset)
 		offset, latest = max(next, cluster.Offset+1), max(latest, cluster.PTS)
 	}
 	return false, err
+}
+
+// hasEBMLHeader reports whether a file starts between the offsets start and end.
+func hasEBMLHeader(reader *container.Reader, start, end int64) (bool, error) {
+	if start >= end {
+		return false, nil
+	}
+	offset, err := reader.FindSignature(start, end, ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
+	return offset < end, err
 }
 
 // findLaterCluster is searchCluster up to the end of the source, with small first reads.
