@@ -37,7 +37,7 @@ These still fail with ffmpeg 7 on PATH.
 
 | Test | Cause |
 |---|---|
-| `TestSeekInIntraRefreshReadsOnlyNearbyPackets`, `TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets`, `TestSeekInUnindexedIntraRefreshWithALongPeriodReadsOnlyNearbyPackets` | The generator writes 1,796 of 2,000 frames. They pass with sources of 5.1 |
+| `TestSeekInIntraRefreshReadsOnlyNearbyPackets` | The generator writes 1,796 of 2,000 frames |
 | `TestSeekInOpenGOPSlidesShowsTheCurrentOne/mp4` | The generator's edit list hides the last frame, also from a sequential decode. It passes with the source of 5.1 |
 | `TestSeekToAKeyframeWithoutSetsWaitsForTheAudit/h264.ts` | The muxer repeats the parameter sets at each keyframe. It passes with the source of 5.1 |
 | `TestFasterPassageOfSmallMatroskaKeepsItsFrames`, `TestFasterPassageBetweenTheSamplesKeepsItsFrames`, `TestReviewOfASegmentFindsAHeldFrame`, the program streams of `TestSparseVideoPlaysAsASequentialDecode` | ffmpeg 7 rejects the generator's options. With sources of 5.1 the results equal those of 5.1 |

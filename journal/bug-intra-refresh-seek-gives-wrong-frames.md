@@ -1,4 +1,4 @@
-# A seek in H.264 with intra refresh and B-frames stored wrong frames
+# A seek in H.264 with intra refresh stored wrong frames
 
 **Found by** an independent tester (a model), as two regressions of [the fix for slow seeks](bug-intra-refresh-seek-reads-whole-title.md). 97a6821 was right.
 
@@ -7,10 +7,11 @@
 **Cause.** That fix relies on the decoder to withhold frames until the refresh is complete. The tester found 4 of 124 recovery points at which it does not, all with
 B-frames. With reordering, ffmpeg 5.1 also drops frames at the end of an input that follow a recovery closely; [counting packets](bug-open-gop-slides-hold-keyframe.md) had already cured the variable-rate case.
 
-**Fix.** The fix for slow seeks is undone for reordered video. An indexed excerpt of other video also counts the packets of the refresh.
-A wider margin was not tried, since no bound on the corrupt frames is known.
+**Failed fix.** The fix for slow seeks was first undone only for reordered video. Another tester (a model) then found wrong frames without B-frames, in MP4, Matroska and FLV
+(`-tune zerolatency`, `-g 30` or `-g 48`). With ffmpeg alone, 7 of 34 recovery points gave wrong frames, up to 77 frames after the point.
 
-**Cost.** With B-frames, each job decodes the whole title again, as on 97a6821. `TestSeekInIntraRefreshReadsOnlyNearbyPackets` had such a case, which is now
-`TestSeekInReorderedIntraRefreshReadsOnlyNearbyPackets`, and expected to fail.
+**Fix.** The fix for slow seeks is undone for all video. A wider margin was not tried, since no bound on the corrupt frames is known.
 
-**Tests.** `TestSeekInIntraRefreshShowsOnlyCompleteFrames`, `TestVariableRateIntraRefreshKeepsItsLastFrames`.
+**Cost.** Each job decodes the whole title again, as on 97a6821. The tests that a seek reads little are expected to fail. Those of the search for the period went with it.
+
+**Tests.** `TestSeekInIntraRefreshShowsOnlyCompleteFrames`, `TestSeekInLowLatencyIntraRefreshShowsOnlyCompleteFrames`, `TestVariableRateIntraRefreshKeepsItsLastFrames`.

@@ -9,10 +9,13 @@
 **Fix.** The samples start at the first cluster, are at most half of their offset apart, and end with the last clusters. A fall of 2 s suffices,
 and so does an EBML header in the first 6 MiB. The review compares the passages.
 
-**Cost.** The probe of such a file reads 6 MiB and up to about 25 clusters more. Not measured. A first part of over 6 MiB can still be missed if it is
-under 1/16 of the file, and has over twice the bit rate of the second.
+**Cost.** The probe of such a file reads 6 MiB and up to about 25 clusters more. Not measured.
 
 **Test.** TestLargeLiveRecordingJoinedWithAShortOne.
 
-**Open.** A first part of 4 s before one of 200 s gives a title of 200 s. No fix was tried: denser samples only move the limit, and a search of every byte reads each
-ordinary live recording whole. `TestLargeLiveRecordingAfterAShortOneWithAHigherBitrate` is expected to fail.
+**A first part with a high bit rate.** One of 4 s and over 6 MiB before one of 200 s gave a title of 200 s, because the second had passed 4 s at the next sample.
+The probe now searches for an EBML header between two samples if, at the mean bit rate, those bytes last as long as all before them. It does so only in the first
+64 MiB, so it reads no more than for a small file. `TestLargeLiveRecordingAfterAShortOneWithAHigherBitrate` shows it.
+
+**Open.** That attempt misses a join after 64 MiB, and a second part whose timestamps start late or whose start has a low bit rate. A search of every byte would read each
+ordinary live recording whole. `TestLargeLiveRecordingWhoseTimestampsStartAfterThoseOfAShortOne` is expected to fail.

@@ -13,5 +13,9 @@ starts with that keyframe, and its audio plays from the change on, beside the ot
 
 **Test.** TestVideoContinuesWhereTheAudioIsReplacedWithinAGOP (four inputs).
 
-**Open.** A passage without a keyframe loses its video. With changes at frames 112 and 170 of a GOP that ends at 200, MPEG-TS held frame 112, and played later frames 1 s early.
-FLV refused the segment. No fix was tried: one passage would need the audio of two others. `TestVideoContinuesWhereTheAudioIsReplacedTwiceWithinAGOP` is expected to fail.
+**A passage without a keyframe** still lost its video. With changes at frames 112 and 170 of a GOP that ends at 200, MPEG-TS held frame 112, and played later frames 1 s early.
+FLV refused the segment. A change in the last GOP did the same. On a running cluster, 97a6821 had the right video for all six such files, so this was a regression.
+
+The earlier passage now extends over each such passage whose timestamps continue, which then contributes only its audio. That costs one more probe of the earlier passage for each.
+The audio of FLV is read without the extension: the next configuration restarted ffmpeg's filters, and the segment with the change was refused.
+`TestVideoContinuesThroughPassagesWithoutAKeyframe` has four inputs.
