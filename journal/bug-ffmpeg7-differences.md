@@ -1,7 +1,7 @@
 # Differences with ffmpeg 7 (partly open)
 
 **Found by** the developers (models), who ran the tests of `internal/encoder` with ffmpeg 7.1.1 on PATH. CI has only 5.1.
-Each failing test was repeated with sources written by 5.1, with and without `playhead-encoder`, which linked 5.1. ffmpeg 6 and 8 were not tried.
+Each failing test was repeated with sources written by 5.1, with and without `playhead-encoder`, which linked 5.1. ffmpeg 8 was not tried.
 
 ## Fixed
 
@@ -46,3 +46,15 @@ These still fail with ffmpeg 7 on PATH.
 | `TestBothResizersYieldTheSamePicture` | Its limit is that of zscale, which this build lacks |
 | `TestReviewFindsVideoDefects/picture_format` | The title is superseded, with the message about the aspect ratio |
 | `TestReorderedAVIWithOrientationMessagesPlays` | That known bug does not show with ffmpeg 7 |
+
+## ffmpeg 6.1.2
+
+Sixteen tests of `internal/encoder/ffmpeg` failed on 32a78b5e. One showed [a bug of every version](bug-truncated-matroska-hides-join.md), two the cut Theora above,
+and eight are among the faults of the tests above. The other five:
+
+| Test | Cause |
+|---|---|
+| `TestRandomAccessToSparseVideoMatchesSequentialDecode/seed_3` | ffmpeg 6's own `-c copy` gives frames of the source wrong timestamps. It passes with the source of 5.1 |
+| `TestVideoThatNeverLeavesTheReorderBufferHasNoOriginal`, `TestAuditPassesShortMatroskaAudioWithoutATag` | They pass with sources of 5.1. Not examined further |
+| `TestErrorsOfAnEncryptedTitleQuoteNoSourceText` | It expects no quote for a plain title either. The encrypted case passes |
+| `TestSeekInIntraRefreshOfAnUnknownEncoderReadsOnlyNearbyPackets` | A read exceeded its limit. That fast seek has since been removed |

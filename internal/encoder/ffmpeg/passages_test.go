@@ -250,6 +250,20 @@ func TestJoinedMPEGRecordingsKeepTheAudioAfterTheirVideo(t *testing.T) {
 	}
 }
 
+func TestTruncatedMatroskaWhoseCuePositionHoldsNoElementIsJoined(t *testing.T) {
+	t.Parallel()
+	first := recordingPart{0, 8, mainOptions + "-bf 0"}.generateSource(t, "mkv")
+	second := recordingPart{20, 12, mainOptions + "-bf 0"}.generateSource(t, "mkv")
+	cueOffset, length := bytes.LastIndex(first, []byte("\x1C\x53\xBB\x6B")), len(first)*2/3
+	for second[cueOffset-length] != 0 { // No element ID starts with 0.
+		length++
+	}
+	title := probeTitle(t, slices.Concat(first[:length], second))
+	numbers := slices.Compact(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 4)))
+	require.Greater(t, len(numbers), 400)
+	require.Equal(t, slices.Concat(listNumbers(0, len(numbers)-300), listNumbers(500, 800)), numbers)
+}
+
 func TestRecordingAfterATruncatedOnePlays(t *testing.T) {
 	t.Parallel()
 	for extension, options := range map[string]string{"mkv": "", "mp4": fragmentOptions} {

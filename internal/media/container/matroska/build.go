@@ -130,16 +130,29 @@ func ReadMetadata(reader *container.Reader) (*Metadata, error) {
 			}
 		}
 	}
-	for seek := range file.elements[idSeekHead].listChildren(idSeek) {
-		offset := file.segmentOffset + seek.getInteger(idSeekPosition)
-		if file.needsElement(uint64(seek.getInteger(idSeekID))) && offset < reader.Size()-maxHeaderBytes {
-			_, err := file.readElement(reader, offset)
+	if err := file.readListedElements(reader); errors.Is(err, container.ErrUnsupported) {
+		// The seek head of a truncated recording points into the one that was appended to it.
+		if passages, searchErr := file.FindPassages(reader); passages == nil {
+			return nil, cmp.Or(searchErr, err)
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// readListedElements reads the needed elements that the seek head lists.
+func (m *Metadata) readListedElements(reader *container.Reader) error {
+	for seek := range m.elements[idSeekHead].listChildren(idSeek) {
+		offset := m.segmentOffset + seek.getInteger(idSeekPosition)
+		if m.needsElement(uint64(seek.getInteger(idSeekID))) && offset < reader.Size()-maxHeaderBytes {
+			_, err := m.readElement(reader, offset)
 			if err != nil && (seek.getInteger(idSeekID) != idTags || !errors.Is(err, container.ErrUnsupported)) {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return file, nil
+	return nil
 }
 
 func (m *Metadata) needsElement(id uint64) bool {
