@@ -1,5 +1,20 @@
 # Results of the promise checks
 
+## Commits 32a78b5 and 74fe60d
+
+The two differ in fixes of media, of markers and of the cold tier's location record.
+
+| Check | Commit | Result |
+|---|---|---|
+| `chaos --scenario random --seed 7500000 --runs 40 --parallel 3`, on 32 cores, with P4 and P6 judged | 74fe60d | No violation in 23,764 audited segments, 5,801 checks of P4 and 1,313 of P6. The run queue reached 0.3 in 4 of the runs |
+| `chaos --scenario soak --seed 7300001`, on seven cores | 32a78b5 | No violation in 24,086 audited segments, at a run queue of 0.53. A store node's descriptors rose from 72 to 84 |
+| The differential test, 200 seeds from 44000 | 74fe60d | Passes |
+| The request checker of an independent tester (a model): real video from sealed chunks in SeaweedFS, 34 faults, 29,012 requests, 1,977 decoded segments | 74fe60d | No violation. It rejected 14 of 14 falsified records |
+| The same with five store nodes, after a rolling upgrade from 97a6821 under load, on a loaded machine | d42bdd9 | 8 of 1,177 must waits took 3.1 to 6.8 s. No other violation |
+
+After its first runs, the tester let that checker allow 5 s during a worker's fault, exempt waits above 90% reported load, and accept 503 for purged segments.
+On b78226f, 14 of its waits had still taken 3.1 to 6.5 s. It covers neither disk faults, restores, the cold tier, tokens, nginx nor subtitles.
+
 ## Commits 37437af to 3ebb094
 
 A model that wrote none of the code checked P1 to P6, recovery, dead ends, purges, and that the cold tier keeps no orphaned pack.
@@ -86,5 +101,5 @@ served after its purge. All 363,041 ready segments were audited.
 **P5 failed in two runs.** Must windows were briefly `busy` during that repair of 4 nodes. The other run had 500 responses for a title
 whose probe a restore had undone. Such a title now answers `busy`, for about 5 s.
 
-`soak` was last run on commit 3212737. It passed, but at other publish rates the store's memory was still rising after 20 minutes,
+`soak` ran on commit 3212737. It passed, but at other publish rates the store's memory was still rising after 20 minutes,
 at about 200 MB. `go test ./e2e` runs six short schedules, and checks all but P4 and P6.
