@@ -20,7 +20,7 @@ const knownBugTimeout = 7 * time.Minute
 // TestKnownBugs runs the script of each open bug. Those in knownbugs/timing show their bug only at times.
 func TestKnownBugs(t *testing.T) {
 	t.Parallel()
-	readme, err := os.ReadFile("../README.md")
+	knownIssues, err := os.ReadFile("../docs/known-issues.md")
 	require.NoError(t, err)
 	for pattern, endTest := range map[string]func(knownbug.Test, error){
 		"knownbugs/*.py":        knownbug.Expect,
@@ -32,7 +32,7 @@ func TestKnownBugs(t *testing.T) {
 			name := strings.TrimSuffix(filepath.Base(script), ".py")
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				require.True(t, strings.Contains(string(readme), "`"+name+"`"), "README.md must list %s as a known issue", name)
+				require.True(t, strings.Contains(string(knownIssues), "`"+name+"`"), "docs/known-issues.md must list %s", name)
 				endTest(t, runBugScript(t, script))
 			})
 		}

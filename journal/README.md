@@ -2,8 +2,8 @@
 
 One file for each key decision, with the options tried, their figures and the wrong guesses. [docs/](../docs) has the current figures.
 
-Each `bug-NAME.md` records one bug or suspicion: who found it, its cause, the fix or the failed attempts, its cost and its test.
-The testers are models. The [README](../README.md#known-issues) lists the open bugs.
+Each `bugs/NAME.md` records one bug or suspicion: who found it, its cause, the fix or the failed attempts, its cost and its test.
+The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists the open bugs.
 
 | File | Decision |
 |---|---|

@@ -46,7 +46,7 @@ node that is waiting for it.
 
 **No inference of commits after quorum loss.** An entry that a majority holds in its current term looks committed. With
 one old disk in that majority it may have been overwritten since. Reads therefore stop at the highest commit index that
-some node has synced. A majority [syncs it before a command is applied](bug-newest-commits-after-quorum-loss.md).
+some node has synced. A majority [syncs it before a command is applied](bugs/newest-commits-after-quorum-loss.md).
 
 **A damaged index does not discard the log.** Corruption is often found while another node copies a snapshot, which is
 when one disk is already lost. The log holds the newest commits, so the two databases are quarantined separately.

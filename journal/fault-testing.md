@@ -84,7 +84,7 @@ store narrowly. Three soaks with cheaper encodes, on the shared machine, failed.
 
 The store's growth is probably its block cache and memtables filling, which takes most of 20 minutes at this rate. Heap
 profiles show no leak: with `small-buffers` and 8 ms encodes, the live heap moved between 8 and 22 MB for 7 minutes, with
-pebble's pooled buffers. Its resident memory still rose, by 23 MB. The plateau is measured in bug-store-memory-plateau.md.
+pebble's pooled buffers. Its resident memory still rose, by 23 MB. The plateau is measured in bugs/store-memory-plateau.md.
 
 ## A second review of the check
 

@@ -50,7 +50,7 @@ histogram of its remux waits.
 
 A killed worker was forgotten when the schedulers restarted. The store could keep it, at the price of a stored format for an hour's notice. The
 answer to the same report lists the departed nodes, and the gateway restates them. For a scheduler's first 10 s, no new name replaces them,
-because every running worker looks new to it. Only [a higher count of nodes](bug-replaced-worker-stays-in-status.md) does.
+because every running worker looks new to it. Only [a higher count of nodes](bugs/replaced-worker-stays-in-status.md) does.
 
 ## The disk forecast
 

@@ -26,7 +26,7 @@ CAVLC quantizer changes at 60 s, this is the PSNR of the frame at 100 s against 
 | Pass the position to the next probe instead | Not built: 410 once for each change |
 | Publish the change within the version | Not built: segments that were prefetched before it would stay wrong |
 
-A title with a known change gets no original, [unless the change is short](bug-short-change-loses-original.md), because replacements are not split across workers.
+A title with a known change gets no original, [unless the change is short](bugs/short-change-loses-original.md), because replacements are not split across workers.
 
 ## Cost
 Time of `GET /v1/titles/{id}` in ms, then the worker's CPU in ms and MB read, both with the audit. Ranges of three runs on a machine with a load
@@ -55,4 +55,4 @@ of 313 MB in S3, the right version was served 23 s after the first probe of the 
   with range checks, and the original had corrupt frames. Such a change now supersedes the version too.
 
 ## Later
-[Sealed titles, containers without an index, and the time before an audit ends](bug-inherited-parameter-sets.md).
+[Sealed titles, containers without an index, and the time before an audit ends](bugs/inherited-parameter-sets.md).

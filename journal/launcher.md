@@ -18,4 +18,4 @@ to stop the larger minority.
 
 Nodes wrote to their log files directly, without a bound. Truncating on a timer loses the lines before a crash, and rotating inside the
 node would duplicate what systemd does in a deployment. The launcher now copies each node's pipe to a rotating file. It ignores write errors:
-otherwise a full disk closes the pipe, and SIGPIPE ends the node. A stopped launcher [does not block a node](bug-stopped-up-blocks-its-nodes.md).
+otherwise a full disk closes the pipe, and SIGPIPE ends the node. A stopped launcher [does not block a node](bugs/stopped-up-blocks-its-nodes.md).

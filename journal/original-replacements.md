@@ -58,7 +58,7 @@ Green 160 in BT.601, as drawn to a canvas:
 | Only the matrix in the SPS | **135** | 160 |
 | Complete in a rewritten SPS, and `colr` (chosen) | 160 | 160 |
 
-Firefox draws full-range video to a canvas as limited range, whatever describes it. Its screen [is right](bug-known-limits-of-media.md).
+Firefox draws full-range video to a canvas as limited range, whatever describes it. Its screen [is right](bugs/known-limits-of-media.md).
 
 ## B-frames at low frame rates
 hls.js ignores the edit list, so it expects each segment two frames late. Its tolerances are 0.2 to 0.25 s. Of 54 titles at 1 to 8 fps:

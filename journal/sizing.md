@@ -38,4 +38,4 @@ The command models no such surge, and no network that costs the workers' cores a
 
 A local check had 25 viewers of `scatter` at 360p, on MPEG-4 titles in a directory. The command predicted 3.0 cores of encoding and 4 workers, and the
 must load of the run was 1.8 cores. So the underestimate did not repeat. That run had only 3 workers, and two of its first viewers waited over 20 s.
-[bug-threaded-encodes-disable-admission](bug-threaded-encodes-disable-admission.md) has the probable cause.
+[bug-threaded-encodes-disable-admission](bugs/threaded-encodes-disable-admission.md) has the probable cause.

@@ -51,7 +51,7 @@ full comparison while only their equal blocks are encoded, and then each publish
 
 One copy costs two look-ups for each publish, and S3, age files and chunks cost nothing. With several, each machine hashes all that is encoded
 of a title once, so a first segment of a mostly warm title is slow; `--trust-source-copies` restores the samples. Parts do not compare, since the
-joining worker does. Concurrent publishes: see [bug-differing-copies-publish-concurrently.md](bug-differing-copies-publish-concurrently.md).
+joining worker does. Concurrent publishes: see [bugs/differing-copies-publish-concurrently.md](bugs/differing-copies-publish-concurrently.md).
 
 ## Deleted chunks
 

@@ -148,7 +148,7 @@ there. A worker's heartbeat now carries the node's state only every 5 s, and a s
 
 - At k = 1 on 100 Mbit/s links, where one 1080p copy takes over 0.1 s, a minute had two needless elections.
 - A node whose publishes never stop queueing repairs nothing.
-- A node at [70 to 80%](bug-moderately-slow-store-node.md) of the others' speed stays in, and sets the pace.
+- A node at [70 to 80%](bugs/moderately-slow-store-node.md) of the others' speed stays in, and sets the pace.
 - The capacity that schedulers get is known only after a second of saturation.
 
 ## The handover of a slow leader

@@ -68,7 +68,7 @@ from a reset connection or a broken ffprobe. The text of embedded subtitles is c
 only if the cue points list more cues than it has, or it has a bracket. Held frames are found
 in the index instead: a frame that is stored before one that is due 60 s earlier. A title with such a pause is superseded even if nobody played the pause.
 
-Other held frames are [sampled](bug-review-keeps-held-frames.md). A flushed audio packet and pages of two probes leave no trace. Only a purge removes them.
+Other held frames are [sampled](bugs/review-keeps-held-frames.md). A flushed audio packet and pages of two probes leave no trace. Only a purge removes them.
 
 `TestUpgradeFromProbeRevision2ReplacesOnlyWrongOutput` opens a store in which 97a6821 played five right and five wrong sources, once with
 a move to the cold tier and once in digest-only mode. The right ones include an original, replacements, repaired audio and a full probe.

@@ -1,4 +1,4 @@
-// Package knownbug marks the test of an open bug as expected to fail. README.md lists these tests under "Known issues".
+// Package knownbug marks the test of an open bug as expected to fail. docs/known-issues.md lists these tests.
 //
 // A test checks its set-up as usual, so that a failed set-up fails it, and passes only the symptom of its bug to this package.
 package knownbug
@@ -15,7 +15,7 @@ type Test interface {
 func Expect(t Test, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Fatal("the known bug did not show: make this a regression test, and delete its line from README.md")
+		t.Fatal("the known bug did not show: make this a regression test, and delete its row from docs/known-issues.md")
 		return
 	}
 	Report(t, symptom)

@@ -18,7 +18,7 @@ import (
 const maxHeldScanBytes = 128 << 20
 
 // seekHold makes a seek wait for the audit of the packets before it, if the video has parameter sets in its packets, but
-// the keyframe at the seek has none. Other seeks do not wait: see journal/bug-inherited-parameter-sets.md.
+// the keyframe at the seek has none. Other seeks do not wait: see journal/bugs/inherited-parameter-sets.md.
 type seekHold struct {
 	// waitForAudit takes a media time. It is nil for a job that stores nothing.
 	waitForAudit func(instant time.Duration) error

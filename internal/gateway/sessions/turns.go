@@ -12,7 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
 )
 
-// journal/bug-surge-stalls-playing-viewers.md has the measurements behind these values.
+// journal/bugs/surge-stalls-playing-viewers.md has the measurements behind these values.
 const (
 	// turnsPerCore requests of recent sessions run for each pass of a core through its runnable goroutines.
 	turnsPerCore = 16

@@ -7,7 +7,7 @@ import (
 )
 
 // The margins of an overload assume that a session stays. For brief sessions they admit fewer than the workers can
-// serve, so a queue would last at any load above that rate. journal/bug-brief-viewers-sustain-overload.md has the measurements.
+// serve, so a queue would last at any load above that rate. journal/bugs/brief-viewers-sustain-overload.md has the measurements.
 
 // maxBriefBacklog is the backlog of must work up to which brief sessions are admitted.
 const maxBriefBacklog = 2 * time.Second

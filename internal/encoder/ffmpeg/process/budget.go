@@ -33,7 +33,7 @@ func (p *pool) exceedsBudgetLocked(process *residentProcess) bool {
 	return totalBytes > p.maxBytes
 }
 
-// These are measured for a source of referencePixels. journal/bug-worker-exceeds-1-gib.md has the values.
+// These are measured for a source of referencePixels. journal/bugs/worker-exceeds-1-gib.md has the values.
 const (
 	referencePixels = 1920 * 1080
 	// encodeBaseBytes is the memory of a video encode with one thread, to which each further one adds encodeThreadBytes.

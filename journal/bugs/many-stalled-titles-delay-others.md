@@ -1,0 +1,23 @@
+# Many stalled titles delay the others (partly open)
+
+- **Found by** a developer (a model), with the chaos scenario `hung-source`.
+- **Symptom:** with 24 requests for six titles of a hung disk, on three workers of one slot, the first segments of healthy titles took up to 5.9 to 9.2 s
+  in 4 of 4 runs. A tester (a model) kept six paused viewers on hung S3 titles: 9 to 19 of 30 healthy seeks were late, some by over 25 s.
+- **Causes:**
+  1. Released claims of stalled titles return as overdue work, ahead of all healthy work, and each holds a slot for 1 to 3 s.
+  2. Hung reads held all the memory for slices in progress, so the reads of healthy titles waited for their timeouts. Four keys, one after
+     another, could exhaust any `fairshare.Semaphore` of 32 permits.
+- **Fix,** of cause 2 in part: the last quarter of each semaphore is for keys that hold nothing. With six paused viewers and chunks of 8 MiB,
+  two runs of 30 seeks then had no wait over 1.3 s.
+- **Cost:** with 3 s for each read, 10 viewers on two slots played 144 and 149 segments in 75 s. Without the reserve, they played 153 to 222 in eight runs.
+  For slices, the reserve is [therefore additional memory](reserve-slows-slow-sources.md).
+- **Failed attempts:**
+  - A `minEvictionTime` of 1 s shortened a delay only from 8 s to 6 s.
+  - f2d179d ranked stalled segments as look-ahead work, with a backoff, and let must work evict them. A tester (a model) found that viewers then waited
+    14 s after an outage of S3, instead of 5 s. That is undone. Without the backoff and the preemption they waited 4.5 s, but the six paused viewers
+    showed no gain over the reserve alone.
+  - f2d179d also scanned a slice that got no memory within 0.3 s, instead of caching it. On the slow source above, the further reads halved the
+    throughput, and some viewers got nothing in 75 s. Scanning only after 1.5 s without any acquisition was no better. That is undone too.
+- **Open:** cause 1, and cause 2 once the hung titles also fill the reserve. `TestManyStalledTitlesDelayNoOtherTitle` and
+  `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle` are expected to fail.
+- **Test:** `TestKeysThatNeverReleaseLeaveCapacityToOthers`.
