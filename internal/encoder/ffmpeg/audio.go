@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 )
@@ -12,19 +13,19 @@ import (
 // produceAudio emits the segments of job.
 func (r *titleReader) produceAudio(ctx context.Context, job *transcode.Job) error {
 	track := job.Manifest.FindTrack(job.Track)
-	if r.data.Passages != nil {
+	if r.Data.Passages != nil {
 		return r.encodeJoinedAudio(ctx, job)
 	} else if !track.CopiesPackets {
 		return r.encodeAudio(ctx, job)
 	}
 	for end := job.Segments.End; job.Segments.Start < end; {
 		job.Segments.End = job.Segments.Start + 1
-		data, err := r.data.Remux.BuildSegment(r.newRemuxSource(), job.Manifest, track, job.Segments.Start)
+		data, err := r.Data.Remux.BuildSegment(r.newRemuxSource(), job.Manifest, track, job.Segments.Start)
 		if err == nil {
 			// A player stops at a damaged frame, which an encode conceals.
 			err = transcode.CheckAudioDecodes(ctx, job, slices.Concat(track.InitSegment, data))
 		}
-		if errors.Is(err, media.ErrNeedsEncode) || isDecodingFailure(err) {
+		if errors.Is(err, media.ErrNeedsEncode) || reader.IsDecodingFailure(err) {
 			err = r.encodeAudio(ctx, job)
 		} else if err == nil {
 			err = job.EmitNextSegment(data)
@@ -40,16 +41,16 @@ func (r *titleReader) produceAudio(ctx context.Context, job *transcode.Job) erro
 func (r *titleReader) encodeAudio(ctx context.Context, job *transcode.Job) error {
 	ordinal, phase := job.Track.ToEncoded().Ordinal(), job.Manifest.FindTrack(job.Track).Phase
 	if job.Track.IsCopied() {
-		phase = r.data.Remux.Audio[ordinal].Phase
+		phase = r.Data.Remux.Audio[ordinal].Phase
 	}
-	streams := r.data.Description.ListAudioTracks()[ordinal]
+	streams := r.Data.Description.ListAudioTracks()[ordinal]
 	source := transcode.AudioSource{Streams: streams, Origin: job.Origin, TryInputs: job.TryInputs}
 	// Only the decoder can tell a small frame of 5.1 from one of mono.
-	isIndexedAAC := streams[0].Codec == "aac" && r.data.getIndex().HasStream(streams[0].Index)
-	job.RejectsUndecodedAudio = isIndexedAAC && !r.hasAudioDecoderFailed
+	isIndexedAAC := streams[0].Codec == "aac" && r.Data.GetIndex().HasStream(streams[0].Index)
+	job.RejectsUndecodedAudio = isIndexedAAC && !r.HasAudioDecoderFailed
 	err := transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
 	if errors.Is(err, transcode.ErrUndecodedAudio) {
-		r.hasAudioDecoderFailed = true
+		r.HasAudioDecoderFailed = true
 		return r.encodeAudio(ctx, job)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -15,7 +16,7 @@ func (p *titleProbe) markDisplacedAudio() error {
 	index := p.data.Matroska
 	for _, audio := range p.data.Description.Audio {
 		isDisplaced, err := index.FindDisplacedAudio(container.NewReader(p.source), p.pages.LoadPage, &audio.Stream, ignoreProgress)
-		if err = ignoreDamage(err); err != nil {
+		if err = reader.IgnoreDamage(err); err != nil {
 			return err
 		} else if track := index.Tracks[audio.Index]; isDisplaced {
 			track.IsDisplaced = true
@@ -27,14 +28,14 @@ func (p *titleProbe) markDisplacedAudio() error {
 
 // auditDisplacedAudio fails with encoder.ErrNeedsFullProbe if a search can take Matroska audio for a gap.
 func (r *titleReader) auditDisplacedAudio(reportProgress func() error) error {
-	if r.data.Matroska == nil {
+	if r.Data.Matroska == nil {
 		return nil
 	}
-	for _, audio := range r.data.Description.Audio {
-		isDisplaced, err := r.data.Matroska.FindDisplacedAudio(container.NewReader(r.source), r.loadPage, &audio.Stream, reportProgress)
+	for _, audio := range r.Data.Description.Audio {
+		isDisplaced, err := r.Data.Matroska.FindDisplacedAudio(container.NewReader(r.Source), r.LoadPage, &audio.Stream, reportProgress)
 		if isDisplaced {
 			return fmt.Errorf("%w: audio stream %d is stored far from its video", encoder.ErrNeedsFullProbe, audio.Index)
-		} else if err = ignoreUnsupported(err); err != nil {
+		} else if err = reader.IgnoreUnsupported(err); err != nil {
 			return err
 		}
 	}

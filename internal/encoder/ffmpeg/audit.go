@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
@@ -21,17 +22,17 @@ import (
 func isCheckDue(count, checkedCount int) bool { return count > checkedCount+checkedCount/8 }
 
 // needsBackgroundAudit is false for a transport stream, which is audited once a job reads a keyframe without sets.
-func (d *titleData) needsBackgroundAudit() bool {
+func needsBackgroundAudit(d *reader.TitleData) bool {
 	if d.Passages != nil {
-		return slices.ContainsFunc(d.Passages, func(current passage) bool { return current.Data.needsBackgroundAudit() })
+		return slices.ContainsFunc(d.Passages, func(current reader.Passage) bool { return needsBackgroundAudit(&current.Data) })
 	}
 	video := d.Description.Video
-	return video != nil && video.AwaitsAudit && d.Description.Format != media.FormatMPEGTS || d.awaitsLongCues()
+	return video != nil && video.AwaitsAudit && d.Description.Format != media.FormatMPEGTS || awaitsLongCues(d)
 }
 
 // startAudit lets a job restart the audit of a worker that has died.
-func (d *titleData) startAudit(job encoder.Job) {
-	if job.Audit != nil && d.needsBackgroundAudit() {
+func startAudit(d *reader.TitleData, job encoder.Job) {
+	if job.Audit != nil && needsBackgroundAudit(d) {
 		job.Audit.StartAudit()
 	}
 }
@@ -52,7 +53,7 @@ func (e *Encoder) Audit(ctx context.Context, job encoder.Job, reportProgress fun
 	err := e.runDiagnosed(ctx, func() error { return e.auditPassages(ctx, job, reportProgress) })
 	if contradictsMPEGSamples(err) {
 		return fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, err)
-	} else if isDecodingFailure(err) {
+	} else if reader.IsDecodingFailure(err) {
 		// A job that waits for the audit would answer a wrapped decoding failure with another input.
 		return problem.Errorf(problem.SourceDamaged, "the video cannot be searched for parameter sets: %s", err.Error())
 	}
@@ -60,7 +61,7 @@ func (e *Encoder) Audit(ctx context.Context, job encoder.Job, reportProgress fun
 }
 
 func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProgress func(time.Duration) error) error {
-	data, err := decodeTitleData(job.Manifest)
+	data, err := reader.DecodeTitleData(job.Manifest)
 	if err != nil {
 		return err
 	}
@@ -71,8 +72,8 @@ func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProg
 		}
 	}
 	for _, current := range data.Passages {
-		passageSource := source.NewReader(ctx, &passageFile{File: sparseFile{job.File, sparseSource}, ranges: current.Ranges})
-		if err := e.auditPassage(ctx, current.buildJob(job), current.Data, passageSource, reportProgress); err != nil {
+		passageSource := source.NewReader(ctx, &reader.PassageFile{File: sparseFile{job.File, sparseSource}, Ranges: current.Ranges})
+		if err := e.auditPassage(ctx, current.BuildJob(job), current.Data, passageSource, reportProgress); err != nil {
 			return err
 		}
 	}
@@ -83,9 +84,11 @@ func (e *Encoder) auditPassages(ctx context.Context, job encoder.Job, reportProg
 }
 
 // auditSearchLimits checks the assumptions after which jobs call requestAudit. It follows the audit of the video.
-func (e *Encoder) auditSearchLimits(ctx context.Context, job encoder.Job, data titleData, reportProgress func() error) error {
+func (e *Encoder) auditSearchLimits(
+	ctx context.Context, job encoder.Job, data reader.TitleData, reportProgress func() error,
+) error {
 	for _, current := range data.Passages {
-		if err := e.auditSearchLimits(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
+		if err := e.auditSearchLimits(ctx, current.BuildJob(job), current.Data, reportProgress); err != nil {
 			return err
 		}
 	}
@@ -96,7 +99,7 @@ func (e *Encoder) auditSearchLimits(ctx context.Context, job encoder.Job, data t
 	if err := reader.auditDisplacedAudio(reportProgress); err != nil {
 		return err
 	}
-	return reader.auditCaptions(cmp.Or(job.File.NewSparseReader(ctx), reader.source), reportProgress)
+	return reader.auditCaptions(cmp.Or(job.File.NewSparseReader(ctx), reader.Source), reportProgress)
 }
 
 // sparseFile reads through a result of source.File.NewSparseReader.
@@ -111,14 +114,15 @@ func (f sparseFile) ReadAt(_ context.Context, buffer []byte, offset int64) (int,
 
 // auditPassage is Audit for one passage of a joined source, or for the whole of another.
 func (e *Encoder) auditPassage(
-	ctx context.Context, job encoder.Job, data titleData, sparseSource *io.SectionReader, reportProgress func(time.Duration) error,
+	ctx context.Context, job encoder.Job, data reader.TitleData, sparseSource *io.SectionReader,
+	reportProgress func(time.Duration) error,
 ) error {
 	description := data.Description
 	if description.Video == nil || !description.Video.AwaitsAudit {
 		return nil
 	}
 	reader := newTitleReader(ctx, job, data, e.logger)
-	if search := reader.newParameterSearch(container.NewReader(reader.source)); search != nil {
+	if search := reader.newParameterSearch(container.NewReader(reader.Source)); search != nil {
 		pages, err := reader.loadExtentPages()
 		if err != nil {
 			return err
@@ -126,7 +130,7 @@ func (e *Encoder) auditPassage(
 			return auditHeads(newHeadScan(ctx, search, job.File, sparseSource, extents), pages, reportProgress)
 		}
 	}
-	scanner := probe.Scanner{Runner: e.runner, Source: reader.source, Description: description}
+	scanner := probe.Scanner{Runner: e.runner, Source: reader.Source, Description: description}
 	hasChange, err := scanUnindexedSets(ctx, scanner, func(scannedDuration time.Duration) error {
 		return reportProgress(description.Video.Start - description.Origin + scannedDuration)
 	})
@@ -139,15 +143,15 @@ func (e *Encoder) auditPassage(
 // loadExtentPages returns the index pages, without those that container.Index.ListExtents does not read for the video.
 func (r *titleReader) loadExtentPages() (pages container.Pages, err error) {
 	var first, count int
-	if r.data.Matroska == nil {
-		track := r.data.MP4[r.data.Description.Video.Index]
+	if r.Data.Matroska == nil {
+		track := r.Data.MP4[r.Data.Description.Video.Index]
 		first, count = int(track.HeaderPage)+1, len(track.PageStarts)
-	} else if page := r.data.Matroska.CuePage; page != nil {
+	} else if page := r.Data.Matroska.CuePage; page != nil {
 		first, count = int(*page), 1
 	}
 	pages = make(container.Pages, first+count)
 	for number := first; number < len(pages) && err == nil; number++ {
-		pages[number], err = r.loadPage(uint32(number))
+		pages[number], err = r.LoadPage(uint32(number))
 	}
 	return pages, err
 }
@@ -163,7 +167,7 @@ func auditHeads(scan *headScan, pages container.Pages, reportProgress func(time.
 		}
 		if checkedCount = len(scan.heads); err == nil && scan.countReadHeads() > 0 {
 			// The margin covers the rounding of a timestamp.
-			auditedUntil = scan.extents[scan.countReadHeads()-1].Start - scan.search.data.Description.Origin + time.Millisecond
+			auditedUntil = scan.extents[scan.countReadHeads()-1].Start - scan.search.Data.Description.Origin + time.Millisecond
 		}
 		return err
 	}
@@ -180,10 +184,10 @@ func auditHeads(scan *headScan, pages container.Pages, reportProgress func(time.
 	} else if err := checkHeads(); err != nil || scan.countReadHeads() == len(scan.heads) {
 		return err
 	}
-	err = fmt.Errorf("the parameter sets after %s are unknown: %w", auditedUntil.Round(time.Second), scan.file.getFirstError())
+	err = fmt.Errorf("the parameter sets after %s are unknown: %w", auditedUntil.Round(time.Second), scan.file.GetFirstError())
 	video := scan.search.video
 	if video.HasOpenGOPs && !video.MayHideSetChange() && !scan.search.mayLackIDR(pages, scan.listPackets()) {
-		auditedUntil = video.End - scan.search.data.Description.Origin
+		auditedUntil = video.End - scan.search.Data.Description.Origin
 	}
 	return cmp.Or(reportProgress(auditedUntil), err)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/inheritance"
@@ -34,7 +35,7 @@ func newSeekHold(ctx context.Context, job encoder.Job) *seekHold {
 	hold, wholeFile := &seekHold{}, job.File
 	if job.Audit == nil || job.Track.Kind() != segment.KindVideo {
 		return hold
-	} else if file, isPassage := wholeFile.(*passageFile); isPassage {
+	} else if file, isPassage := wholeFile.(*reader.PassageFile); isPassage {
 		wholeFile = file.File
 	}
 	hold.waitForAudit = func(instant time.Duration) error { return job.Audit.WaitForAudit(ctx, instant) }
@@ -85,9 +86,9 @@ func (h *seekHold) holdSeek(instant time.Duration) error {
 
 // holdUnindexedSeek precedes each encode of the video from the timestamp start on.
 func (r *titleReader) holdUnindexedSeek(start time.Duration) error {
-	video, instant := r.data.Description.Video, start-r.data.Description.Origin
+	video, instant := r.Data.Description.Video, start-r.Data.Description.Origin
 	r.hold.seekTime.Store(int64(instant))
-	if r.data.getIndex().HasStream(video.Index) || !video.AwaitsAudit || !video.HasInBandSets {
+	if r.Data.GetIndex().HasStream(video.Index) || !video.AwaitsAudit || !video.HasInBandSets {
 		return nil
 	}
 	return r.hold.holdSeek(instant)
@@ -95,14 +96,14 @@ func (r *titleReader) holdUnindexedSeek(start time.Duration) error {
 
 // holdIndexedSeek precedes the use of a keyframe, which has the media time instant and lies at offset of the source.
 func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offset int64, instant time.Duration) error {
-	video, unread := r.data.Description.Video, r.data.UnreadRanges
+	video, unread := r.Data.Description.Video, r.Data.UnreadRanges
 	followsUnreadRange := len(unread) > 0 && unread[0].Start < offset && video.MayHideSetChange()
 	if !video.HasInBandSets || !video.AwaitsAudit && !needsPacketAudit(video) && !followsUnreadRange {
 		return nil
 	}
 	switch payload, err := readKeyframe(); {
 	case err != nil || !inheritance.NewByteStream(video.Codec).SummarizePacket(payload, instant, true).NeedsEarlierSets():
-		return ignoreDamage(err) // The decoder reports it.
+		return reader.IgnoreDamage(err) // The decoder reports it.
 	case followsUnreadRange:
 		return problem.Errorf(problem.SourceDamaged, "the keyframe at %s takes its parameter sets from earlier packets, "+
 			"but the chunk at offset %d is missing or damaged", instant.Round(time.Millisecond), unread[0].Start)
@@ -113,8 +114,8 @@ func (r *titleReader) holdIndexedSeek(readKeyframe func() ([]byte, error), offse
 
 // holdDependentKeyframe is holdIndexedSeek for a keyframe that lacks its parameter sets.
 func (r *titleReader) holdDependentKeyframe(instant time.Duration) error {
-	video := r.data.Description.Video
-	isFirstKeyframe := instant <= video.Start-r.data.Description.Origin+media.TimestampPrecision
+	video := r.Data.Description.Video
+	isFirstKeyframe := instant <= video.Start-r.Data.Description.Origin+media.TimestampPrecision
 	if needsPacketAudit(video) && !isFirstKeyframe && r.hold.requestPacketAudit != nil {
 		// The audit of the keyframes decides whether a chunk that cannot be read fails the seek.
 		if err := r.hold.requestPacketAudit(instant); err != nil && problem.GetCode(err) != problem.SourceArchived {
@@ -129,12 +130,12 @@ func (r *titleReader) holdDependentKeyframe(instant time.Duration) error {
 
 // auditAfterDecodingError returns the error of an audit that explains a damaged HEVC frame by inherited parameter sets.
 func (r *titleReader) auditAfterDecodingError() error {
-	video, instant := r.data.Description.Video, time.Duration(r.hold.seekTime.Load())
+	video, instant := r.Data.Description.Video, time.Duration(r.hold.seekTime.Load())
 	if video.HasAllInheritedSets || instant <= 0 {
 		return nil
 	}
 	if video.AwaitsAudit {
-		if err := ignoreDamage(r.hold.holdSeek(instant)); err != nil {
+		if err := reader.IgnoreDamage(r.hold.holdSeek(instant)); err != nil {
 			return err
 		}
 	}
@@ -142,7 +143,7 @@ func (r *titleReader) auditAfterDecodingError() error {
 		return nil
 	}
 	if err := r.hold.requestPacketAudit(instant); problem.GetCode(err) != problem.SourceArchived {
-		return ignoreDamage(err)
+		return reader.IgnoreDamage(err)
 	}
 	return nil
 }

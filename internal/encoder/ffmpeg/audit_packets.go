@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
@@ -16,31 +17,31 @@ import (
 // AuditPackets implements encoder.Auditor. It covers indexed video, of which Audit reads only the keyframes.
 // Its progress passes a missing or damaged chunk, so that the segments of other chunks play. It fails only at its end.
 func (e *Encoder) AuditPackets(ctx context.Context, job encoder.Job, reportProgress func(time.Duration) error) error {
-	data, err := decodeTitleData(job.Manifest)
+	data, err := reader.DecodeTitleData(job.Manifest)
 	if err != nil {
 		return err
 	}
-	recorder := &unreadRecorder{File: job.File}
+	recorder := &reader.UnreadRecorder{File: job.File}
 	if ctx, job.File = source.MarkSingleUse(ctx), recorder; data.Passages == nil {
 		err = e.auditPassagePackets(ctx, job, data, reportProgress)
 	}
 	for _, current := range data.Passages {
-		if err := e.auditPassagePackets(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
+		if err := e.auditPassagePackets(ctx, current.BuildJob(job), current.Data, reportProgress); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(err, recorder.getFirstError())
+	return cmp.Or(err, recorder.GetFirstError())
 }
 
 func (e *Encoder) auditPassagePackets(
-	ctx context.Context, job encoder.Job, data titleData, reportProgress func(time.Duration) error,
+	ctx context.Context, job encoder.Job, data reader.TitleData, reportProgress func(time.Duration) error,
 ) error {
 	video := data.Description.Video
 	if video == nil || video.HasAllInheritedSets || video.Codec != "hevc" && !needsPacketAudit(video) {
 		return nil
 	}
 	reader := newTitleReader(ctx, job, data, e.logger)
-	search := reader.newParameterSearch(container.NewReader(reader.source))
+	search := reader.newParameterSearch(container.NewReader(reader.Source))
 	if search == nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/mediatest"
@@ -129,7 +130,7 @@ func TestProbeFindsAChangeAfterAMissingChunk(t *testing.T) {
 	title := newTestTitle(t, splice.Generate(t, "film.mp4"))
 	title.file.faultMargin = 100 << 10
 	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")))
-	data, err := decodeTitleData(probeWithCopies(t, title).Manifest)
+	data, err := reader.DecodeTitleData(probeWithCopies(t, title).Manifest)
 	require.NoError(t, err)
 	require.Len(t, data.Description.Video.InheritedSets, 1)
 }
@@ -143,7 +144,7 @@ func TestPacketScanFindsSetsBetweenKeyframesAfterADamagedChunk(t *testing.T) {
 	title := newTestTitle(t, splice.Generate(t, "film.mp4"))
 	title.file.faultMargin = 100 << 10
 	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is damaged")))
-	data, err := decodeTitleData(probeWithCopies(t, title).Manifest)
+	data, err := reader.DecodeTitleData(probeWithCopies(t, title).Manifest)
 	require.NoError(t, err)
 	require.Len(t, data.Description.Video.InheritedSets, 1)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/avi"
 	"github.com/dimora/playhead/internal/segment"
@@ -38,7 +39,7 @@ func TestAVIWithZerosInItsIndexKeepsItsTimes(t *testing.T) {
 			require.True(t, bytes.Equal(expectedAudio, title.encodeWithInit(t, firstAudioTrack, 2)), "audio segment 2 differs")
 			isHidden := bytes.Contains(title.Manifest.EncoderData, []byte("SlVOSw==")) // "JUNK" in Base64.
 			require.Equal(t, test.isShortened, isHidden)
-			title.editTitleData(t, func(data *titleData) { data.Patches = nil })
+			title.editTitleData(t, func(data *reader.TitleData) { data.Patches = nil })
 			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "damaged index")
 		})
 	}
@@ -100,7 +101,7 @@ func TestRepairOfAnOpenDMLIndexSurvivesFlippedBytes(t *testing.T) {
 	for offset := range data {
 		data[offset] ^= 0xFF
 		_, err := avi.RepairIndex(container.NewReader(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))))
-		require.NoError(t, ignoreUnsupported(err), offset)
+		require.NoError(t, reader.IgnoreUnsupported(err), offset)
 		data[offset] ^= 0xFF
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
@@ -93,7 +94,7 @@ func hasAllDisplayedRows(pairs []uint16) bool {
 
 // listCaptionSamples reads only the index.
 func (r *titleReader) listCaptionSamples(stream *media.Stream) (*container.Excerpt, error) {
-	return r.data.getIndex().FindExcerpt(container.NewReader(r.source), r.loadPage, media.TimeRange{
+	return r.Data.GetIndex().FindExcerpt(container.NewReader(r.Source), r.LoadPage, media.TimeRange{
 		Stream: stream, Kind: segment.KindSubtitles, Start: stream.Start - captionMargin, End: stream.End + captionMargin,
 	})
 }
@@ -108,7 +109,7 @@ func exceedsCaptionSearch(samples []container.Sample, earlier, later int) bool {
 func (r *titleReader) searchCaptionPairs(
 	track *container.Excerpt, first, direction int, isComplete func(instant time.Duration, pairs []uint16) bool,
 ) (hasReachedLimit bool, _ error) {
-	samples, reader := track.Samples, container.NewReader(r.source)
+	samples, reader := track.Samples, container.NewReader(r.Source)
 	for index := first; index >= 0 && index < len(samples); index += direction {
 		if exceedsCaptionSearch(samples, min(first, index), max(first, index)) {
 			r.requestAudit()
@@ -153,7 +154,7 @@ func (r *titleReader) findCaptionContextBound(
 // findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits of a search, or
 // beyond a missing chunk, it returns the latest one in distant, or else the first one of track.
 func (r *titleReader) findCaptionMode(
-	track *container.Excerpt, distant distantCaptions, instant time.Duration,
+	track *container.Excerpt, distant reader.DistantCaptions, instant time.Duration,
 ) (mode uint16, _ error) {
 	hasMode := func(_ time.Duration, pairs []uint16) bool {
 		if index := slices.IndexFunc(pairs, isCaptionMode); index >= 0 {
@@ -165,7 +166,7 @@ func (r *titleReader) findCaptionMode(
 	earlier.Samples = track.Samples[:findSampleAfter(track, instant)]
 	hasReachedLimit, err := r.searchCaptionPairs(&earlier, len(earlier.Samples)-1, -1, hasMode)
 	if hasReachedLimit || problem.GetCode(err) == problem.SourceDamaged {
-		if stored := distant.findMode(instant); stored != 0 {
+		if stored := distant.FindMode(instant); stored != 0 {
 			return stored, nil
 		}
 		_, err = r.searchCaptionPairs(&earlier, 0, 1, hasMode)
@@ -175,7 +176,7 @@ func (r *titleReader) findCaptionMode(
 
 // prependCaptionMode makes excerpt start with the mode command of track, if the captions from instant on inherit that.
 func (r *titleReader) prependCaptionMode(
-	track, excerpt *container.Excerpt, distant distantCaptions, instant time.Duration,
+	track, excerpt *container.Excerpt, distant reader.DistantCaptions, instant time.Duration,
 ) error {
 	var inheritsMode bool
 	_, err := r.searchCaptionPairs(excerpt, 0, 1, func(sampleTime time.Duration, pairs []uint16) bool {
@@ -218,16 +219,16 @@ func (r *titleReader) decodeCaptions(
 	if err != nil {
 		return nil, err
 	}
-	shown, distant := timeRange, r.data.DistantCaptions[timeRange.Stream.Index]
+	shown, distant := timeRange, r.Data.DistantCaptions[timeRange.Stream.Index]
 	if timeRange.Start, err = r.findCaptionContextBound(track, shown.Start, -1); err != nil {
 		return nil, err
 	}
 	if timeRange.End, err = r.findCaptionContextBound(track, timeRange.End, 1); err != nil {
 		return nil, err
 	}
-	distant.extendTimeRange(&timeRange, shown)
-	reader := container.NewReader(r.source)
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
+	extendTimeRange(distant, &timeRange, shown)
+	reader := container.NewReader(r.Source)
+	excerpt, err := r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {
 		return nil, err
 	} else if err := r.prependCaptionMode(track, excerpt, distant, shown.Start); err != nil {
@@ -242,7 +243,7 @@ func (r *titleReader) decodeCaptions(
 		return nil, err
 	}
 	cues, err := subtitles.ParseCaptions(output)
-	shift := in.TimestampOffset - r.data.Description.Origin
+	shift := in.TimestampOffset - r.Data.Description.Origin
 	for index, cue := range cues {
 		cues[index].Start, cues[index].End = cue.Start+shift, cue.End+shift
 	}
@@ -251,12 +252,12 @@ func (r *titleReader) decodeCaptions(
 
 // inheritsRollUpMode reports whether stream selects over two rows, and has text for 2*captionMargin without a mode command.
 func (r *titleReader) inheritsRollUpMode(stream *media.Stream) (bool, error) {
-	if stream.Codec != subtitles.CodecCEA608 || r.data.Passages != nil {
+	if stream.Codec != subtitles.CodecCEA608 || r.Data.Passages != nil {
 		return false, nil
 	}
 	track, err := r.listCaptionSamples(stream)
 	if err != nil {
-		return false, ignoreDamage(err)
+		return false, reader.IgnoreDamage(err)
 	}
 	var mode uint16
 	var modeTime time.Duration
@@ -270,13 +271,13 @@ func (r *titleReader) inheritsRollUpMode(stream *media.Stream) (bool, error) {
 		isInherited = index < 0 && mode != 0 && instant > modeTime+2*captionMargin && slices.Max(pairs) >= minTextPair
 		return isInherited || index >= 0
 	})
-	return isInherited && mode > rollUpTwoRows && mode <= rollUpFourRows, ignoreDamage(err)
+	return isInherited && mode > rollUpTwoRows && mode <= rollUpFourRows, reader.IgnoreDamage(err)
 }
 
 // checkLongCaptions finds captions that outlast captionMargin. In a large source, it decodes only around gaps between samples.
 func (r *review) checkLongCaptions(ctx context.Context) error {
-	for _, stream := range r.current.data.Description.Subtitles {
-		if stream.Codec != subtitles.CodecCEA608 || r.current.data.Passages != nil {
+	for _, stream := range r.current.Data.Description.Subtitles {
+		if stream.Codec != subtitles.CodecCEA608 || r.current.Data.Passages != nil {
 			continue
 		}
 		track, err := r.current.listCaptionSamples(stream)
@@ -284,7 +285,7 @@ func (r *review) checkLongCaptions(ctx context.Context) error {
 			return classifyReviewError(err)
 		}
 		timeRanges := []media.TimeRange{{Stream: stream, Start: stream.Start, End: stream.End}}
-		if r.current.source.Size() > maxFullReviewBytes {
+		if r.current.Source.Size() > maxFullReviewBytes {
 			timeRanges = nil
 			for _, sample := range track.Samples {
 				start := track.Timescale.ConvertToDuration(sample.PTS)

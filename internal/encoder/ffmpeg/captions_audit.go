@@ -8,46 +8,20 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
 )
 
-// distantCaptions holds what the searches of a job can miss in a CEA-608 stream. Its JSON form is stored.
-type distantCaptions struct {
-	// Spans holds the timestamps from the loading of each such caption up to its end.
-	Spans []captionSpan `json:",omitempty"`
-	// Modes holds the changes of the mode that distant text inherits, in order.
-	Modes []captionMode `json:",omitempty"`
-}
-
-type captionSpan struct{ Start, End time.Duration }
-
-type captionMode struct {
-	Start   time.Duration
-	Command uint16
-}
-
-func (d distantCaptions) isEmpty() bool { return d.Spans == nil && d.Modes == nil }
-
 // extendTimeRange makes decoded include the spans that overlap shown.
-func (d distantCaptions) extendTimeRange(decoded *media.TimeRange, shown media.TimeRange) {
+func extendTimeRange(d reader.DistantCaptions, decoded *media.TimeRange, shown media.TimeRange) {
 	for _, span := range d.Spans {
 		if span.Start < shown.End && shown.Start < span.End {
 			decoded.Start, decoded.End = min(decoded.Start, span.Start-captionMargin), max(decoded.End, span.End+time.Second)
 		}
 	}
-}
-
-// findMode returns the latest of Modes up to instant, or 0.
-func (d distantCaptions) findMode(instant time.Duration) uint16 {
-	for _, mode := range slices.Backward(d.Modes) {
-		if mode.Start <= instant {
-			return mode.Command
-		}
-	}
-	return 0
 }
 
 // captionScan holds the samples of a track that are no padding.
@@ -115,7 +89,7 @@ func findShownText(samples []captionSample) int {
 	return textIndex
 }
 
-func (s *captionScan) listDistantSpans() (spans []captionSpan) {
+func (s *captionScan) listDistantSpans() (spans []reader.CaptionSpan) {
 	for position := range s.samples {
 		end := len(s.track.Samples) - 1
 		if position+1 < len(s.samples) {
@@ -127,12 +101,12 @@ func (s *captionScan) listDistantSpans() (spans []captionSpan) {
 		} else if last := len(spans) - 1; last >= 0 && spans[last].Start == s.getTime(start) {
 			spans = spans[:last]
 		}
-		spans = append(spans, captionSpan{s.getTime(start), s.getTime(end)})
+		spans = append(spans, reader.CaptionSpan{Start: s.getTime(start), End: s.getTime(end)})
 	}
 	return spans
 }
 
-func (s *captionScan) listDistantModes() (modes []captionMode) {
+func (s *captionScan) listDistantModes() (modes []reader.CaptionMode) {
 	// assumedCommand is the result of findCaptionMode beyond its limits.
 	var command, assumedCommand uint16
 	var commandIndex int
@@ -141,23 +115,23 @@ func (s *captionScan) listDistantModes() (modes []captionMode) {
 			if isCaptionMode(pair) {
 				command, assumedCommand, commandIndex = pair, cmp.Or(assumedCommand, pair), sample.index
 			} else if pair >= minTextPair && command != assumedCommand && s.isDistant(commandIndex, sample.index) {
-				assumedCommand, modes = command, append(modes, captionMode{s.getTime(commandIndex), command})
+				assumedCommand, modes = command, append(modes, reader.CaptionMode{Start: s.getTime(commandIndex), Command: command})
 			}
 		}
 	}
 	return modes
 }
 
-// scanDistantCaptions reads from content all samples of each CEA-608 stream that titleData.DistantCaptions lacks.
+// scanDistantCaptions reads from content all samples of each CEA-608 stream that TitleData.DistantCaptions lacks.
 // Its result is keyed by stream index, and is valid beside the error of a missing or damaged chunk.
 func (r *titleReader) scanDistantCaptions(
 	content *io.SectionReader, reportProgress func() error,
-) (map[int]distantCaptions, error) {
-	found := map[int]distantCaptions{}
+) (map[int]reader.DistantCaptions, error) {
+	found := map[int]reader.DistantCaptions{}
 	var damageErr error
-	for _, stream := range r.data.Description.Subtitles {
+	for _, stream := range r.Data.Description.Subtitles {
 		if stream.Codec != subtitles.CodecCEA608 || content.Size() <= maxCaptionContextBytes ||
-			!r.data.MP4.HasStream(stream.Index) || !r.data.DistantCaptions[stream.Index].isEmpty() {
+			!r.Data.MP4.HasStream(stream.Index) || !r.Data.DistantCaptions[stream.Index].IsEmpty() {
 			continue
 		}
 		track, err := r.listCaptionSamples(stream)
@@ -165,24 +139,24 @@ func (r *titleReader) scanDistantCaptions(
 			return nil, err
 		}
 		scan := captionScan{track: track}
-		if err = scan.readSamples(container.NewSparseReader(content), reportProgress); ignoreDamage(err) != nil {
+		if err = scan.readSamples(container.NewSparseReader(content), reportProgress); reader.IgnoreDamage(err) != nil {
 			return nil, err
 		}
 		damageErr = cmp.Or(damageErr, err)
-		if distant := (distantCaptions{scan.listDistantSpans(), scan.listDistantModes()}); !distant.isEmpty() {
+		if distant := (reader.DistantCaptions{Spans: scan.listDistantSpans(), Modes: scan.listDistantModes()}); !distant.IsEmpty() {
 			found[stream.Index] = distant
 		}
 	}
 	return found, damageErr
 }
 
-// findDistantCaptions sets titleData.DistantCaptions in a full probe.
+// findDistantCaptions sets TitleData.DistantCaptions in a full probe.
 func (p *titleProbe) findDistantCaptions() (err error) {
 	if p.readsEveryPacket {
-		reader := &titleReader{data: p.data, source: p.source, loadPage: p.pages.LoadPage}
+		reader := &titleReader{Reader: &reader.Reader{Data: p.data, Source: p.source, LoadPage: p.pages.LoadPage}}
 		p.data.DistantCaptions, err = reader.scanDistantCaptions(p.source, ignoreProgress)
 	}
-	return ignoreDamage(err)
+	return reader.IgnoreDamage(err)
 }
 
 // auditCaptions fails with encoder.ErrNeedsFullProbe if the searches of a job can miss a caption or its mode.
@@ -191,5 +165,5 @@ func (r *titleReader) auditCaptions(sparseSource *io.SectionReader, reportProgre
 	if len(found) > 0 {
 		return fmt.Errorf("%w: a CEA-608 caption or its mode lasts beyond the search of a job", encoder.ErrNeedsFullProbe)
 	}
-	return ignoreUnsupported(err)
+	return reader.IgnoreUnsupported(err)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -217,7 +218,7 @@ func TestHDRTakesItsColorsFromTheContainer(t *testing.T) {
 				"-i %s -c copy -colorspace bt2020nc -color_primaries bt709 -color_trc smpte2084 %s", path, muxerOptions))
 			requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
 			require.NoError(t, title.reviewProbeOfRevision2(t))
-			title.editTitleData(t, func(data *titleData) { data.Description.Video.ColorTransfer = "" })
+			title.editTitleData(t, func(data *reader.TitleData) { data.Description.Video.ColorTransfer = "" })
 			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "colours of the first")
 		}
 	}
@@ -361,7 +362,7 @@ func TestReviewFindsIgnoredFormats(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			title := probeTitle(t, generateSource(t))
-			title.editTitleData(t, func(data *titleData) {
+			title.editTitleData(t, func(data *reader.TitleData) {
 				video := data.Description.Video
 				if video.IsFlippedHorizontally, video.IsFlippedVertically = false, false; video.Codec == "prores" {
 					video.ColorSpace = ""

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 )
 
@@ -24,7 +25,7 @@ func (e *Encoder) runDiagnosed(ctx context.Context, operation func() error) erro
 	}
 	version := e.runner.GetVersion()
 	err := operation()
-	if !isDecodingFailure(err) && !errors.Is(err, transcode.ErrForeignHeaders) && !errors.Is(err, transcode.ErrDamagedFrame) {
+	if !reader.IsDecodingFailure(err) && !errors.Is(err, transcode.ErrForeignHeaders) && !errors.Is(err, transcode.ErrDamagedFrame) {
 		return err
 	}
 	if err := e.runner.ReloadInstallation(); err != nil {

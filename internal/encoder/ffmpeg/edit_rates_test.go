@@ -9,6 +9,7 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -55,7 +56,7 @@ func TestEditPlaysAtItsRate(t *testing.T) {
 				samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 				require.NoError(t, sweepExpectation{}.checkSamples(samples))
 				require.NoError(t, title.reviewProbeOfRevision2(t))
-				title.editTitleData(t, func(data *titleData) { data.IsRetimed = false })
+				title.editTitleData(t, func(data *reader.TitleData) { data.IsRetimed = false })
 				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 			})
 		}
@@ -153,7 +154,7 @@ func TestAudioIsSilentBetweenItsEdits(t *testing.T) {
 				title := probeTitle(t, data)
 				samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 				require.NoError(t, sweepExpectation{silence: interval{1.28, 3.84}}.checkSamples(samples))
-				title.editTitleData(t, func(data *titleData) { data.IsRetimed = false })
+				title.editTitleData(t, func(data *reader.TitleData) { data.IsRetimed = false })
 				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 			})
 		}

@@ -11,9 +11,9 @@ import (
 
 // encodeEditedVideo emits the segments of job, with a decoder for each edit.
 func (r *titleReader) encodeEditedVideo(ctx context.Context, job *transcode.Job) error {
-	edits := r.data.EditedVideo.Edits
+	edits := r.Data.EditedVideo.Edits
 	for index := 0; index < len(edits) && !job.Segments.IsEmpty(); index++ {
-		data, description := r.data, *r.data.Description
+		data, description := r.Data, *r.Data.Description
 		description.Video, data.MP4 = data.EditedVideo.SelectEdit(*description.Video, index)
 		video, endFrame := description.Video, int64(math.MaxInt64)
 		if index+1 < len(edits) {
@@ -25,8 +25,8 @@ func (r *titleReader) encodeEditedVideo(ctx context.Context, job *transcode.Job)
 			if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
 				return err
 			}
-			reader := newTitleReader(ctx, job.Job, data, r.logger)
-			reader.adaptToRunner(r.runner)
+			reader := newTitleReader(ctx, job.Job, data, r.Logger)
+			reader.AdaptToRunner(r.Runner)
 			return reader.tryInputs(ctx, timeRange, attempt)
 		}
 		if err := transcode.EncodeVideoUntil(ctx, job, video, endFrame); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/matroska"
@@ -73,10 +74,10 @@ type Encoder struct {
 	copyLimits     remux.Limits
 	prefersQuality bool
 	headers        *transcode.HeaderCache
-	// localProbes holds probes of titles whose stored data has another titleDataFormat.
+	// localProbes holds probes of titles whose stored data has another TitleDataFormat.
 	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
-	// remuxedTitles holds the read-only results of decodeTitleData.
-	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], titleData]
+	// remuxedTitles holds the read-only results of DecodeTitleData.
+	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], reader.TitleData]
 	// matroskaGaps lets only the first job in a gap of a track read all of it.
 	matroskaGaps *otter.Cache[segment.TitleVersion, *matroska.GapCache]
 }
@@ -128,11 +129,11 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (result encoder.Probe, err error) {
 	ctx = process.MarkConfidential(ctx, file.IsEncrypted())
 	err = e.runDiagnosed(ctx, func() error {
-		recorder := &unreadRecorder{File: file}
+		recorder := &reader.UnreadRecorder{File: file}
 		if result, err = e.probeFile(ctx, title, recorder); err != nil {
 			result, err = e.probeReadablePrefix(ctx, title, recorder, err)
 		}
-		result.IsIncomplete = recorder.getFirstError() != nil
+		result.IsIncomplete = recorder.GetFirstError() != nil
 		return err
 	})
 	return result, err
@@ -149,50 +150,50 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if job.Manifest.FindTrack(job.Track).CopiesPackets {
 		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
 	}
-	reader, err := openTitle(ctx, job, e.logger)
-	if errors.Is(err, errTitleDataFormat) {
-		reader, err = e.openByProbing(ctx, job)
+	title, err := openTitle(ctx, job, e.logger)
+	if errors.Is(err, reader.ErrTitleDataFormat) {
+		title, err = e.openByProbing(ctx, job)
 	}
 	if err == nil {
-		err = checkUnreadRanges(ctx, job.File, reader.data.UnreadRanges)
+		err = reader.CheckUnreadRanges(ctx, job.File, title.Data.UnreadRanges)
 	}
 	if err != nil {
 		return err
 	}
-	job, suffixErr := reader.data.limitJob(job)
+	job, suffixErr := title.Data.LimitJob(job)
 	if suffixErr != nil && job.Segments.IsEmpty() {
 		return suffixErr
 	}
-	reader.data.startAudit(job)
-	reader.adaptToRunner(e.runner)
-	if index := reader.data.Matroska; index != nil && job.Track.Kind() == segment.KindAudio {
+	startAudit(&title.Data, job)
+	title.AdaptToRunner(e.runner)
+	if index := title.Data.Matroska; index != nil && job.Track.Kind() == segment.KindAudio {
 		index.Gaps, _ = e.matroskaGaps.SetIfAbsent(job.Title.TitleVersion, &matroska.GapCache{})
-		index.OnAssumedGap = reader.requestAudit
+		index.OnAssumedGap = title.requestAudit
 	}
-	if video := reader.data.Description.Video; job.Track.Kind() == segment.KindVideo {
+	if video := title.Data.Description.Video; job.Track.Kind() == segment.KindVideo {
 		var release func()
 		job.Threads, release = e.runner.ReserveVideoEncode(job.Threads, video.Width*video.Height)
 		defer release()
 	}
 	transcodeJob := &transcode.Job{
-		Job: job, Runner: e.runner, Origin: reader.data.Description.Origin, TryInputs: reader.tryInputs,
-		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: reader.emitAfterSeekCheck(emit),
+		Job: job, Runner: e.runner, Origin: title.Data.Description.Origin, TryInputs: title.tryInputs,
+		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: title.emitAfterSeekCheck(emit),
 	}
-	if video := reader.data.Description.Video; video != nil && !video.HasAllSizes {
+	if video := title.Data.Description.Video; video != nil && !video.HasAllSizes {
 		transcodeJob.LadderVideo = video
 	}
 	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {
 		transcodeJob.Segments.End = job.Segments.Start + 1
-		err = reader.encodeRun(ctx, transcodeJob)
+		err = title.encodeRun(ctx, transcodeJob)
 		transcodeJob.Segments.End, transcodeJob.IsBlocking = job.Segments.End, false
 	}
 	if err == nil && !transcodeJob.Segments.IsEmpty() {
-		err = reader.encodeRun(ctx, transcodeJob)
+		err = title.encodeRun(ctx, transcodeJob)
 	}
 	if contradictsMPEGSamples(err) {
 		err = fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, err)
-	} else if isDecodingFailure(err) {
+	} else if reader.IsDecodingFailure(err) {
 		err = problem.Errorf(problem.SourceDamaged, "the source cannot be decoded: %w", err)
 	}
 	if err != nil {
@@ -202,18 +203,18 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 }
 
 func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
-	r.logger.DebugContext(ctx, "encoding a run", "segments", job.Segments, "tier", job.Tier, "thread_count", job.Threads)
+	r.Logger.DebugContext(ctx, "encoding a run", "segments", job.Segments, "tier", job.Tier, "thread_count", job.Threads)
 	switch job.Track.Kind() {
 	case segment.KindVideo:
 		if job.Track.IsCopied() {
 			return r.encodeReplacement(ctx, job)
-		} else if r.data.Passages != nil {
+		} else if r.Data.Passages != nil {
 			return r.encodeJoinedVideo(ctx, job)
 		}
-		if r.data.EditedVideo != nil {
+		if r.Data.EditedVideo != nil {
 			return r.encodeEditedVideo(ctx, job)
 		}
-		return transcode.EncodeVideo(ctx, job, r.data.Description.Video)
+		return transcode.EncodeVideo(ctx, job, r.Data.Description.Video)
 	case segment.KindAudio:
 		return r.produceAudio(ctx, job)
 	default:

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
@@ -35,7 +36,7 @@ func FuzzContainers(f *testing.F) {
 			lpcmErr, feedIndexedVideo(container.NewReader(source)),
 			readMPEGVideo(t, source, media.FormatMPEGTS, 0x100), readMPEGVideo(t, source, media.FormatMPEGPS, 0x1E0),
 		} {
-			require.True(t, err == nil || isDamage(err), "%v", err)
+			require.True(t, err == nil || reader.IsDamage(err), "%v", err)
 		}
 	})
 }

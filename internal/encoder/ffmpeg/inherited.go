@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -53,11 +54,11 @@ func (k keyframe) fitsSets(sets *h264.ParameterSets, usesOwnSets bool) bool {
 
 // newParameterSearch returns nil unless the video is indexed H.264 or HEVC.
 func (r *titleReader) newParameterSearch(reader *container.Reader) *parameterSearch {
-	video, index := r.data.Description.Video, r.data.getIndex()
+	video, index := r.Data.Description.Video, r.Data.GetIndex()
 	if !index.HasStream(video.Index) {
 		return nil
 	}
-	configuration, _ := index.ReadCodecConfiguration(r.loadPage, video.Index) // Most codecs have none.
+	configuration, _ := index.ReadCodecConfiguration(r.LoadPage, video.Index) // Most codecs have none.
 	if stream := inheritance.ParseStream(video.Codec, configuration); stream != nil {
 		return &parameterSearch{titleReader: r, Stream: stream, video: video, reader: reader}
 	}
@@ -69,7 +70,7 @@ func (s *parameterSearch) withReader(reader *container.Reader) *parameterSearch 
 }
 
 func (s *parameterSearch) findExcerpt(start, end time.Duration) (*container.Excerpt, error) {
-	excerpt, err := s.data.getIndex().FindExcerpt(s.reader, s.loadPage,
+	excerpt, err := s.Data.GetIndex().FindExcerpt(s.reader, s.LoadPage,
 		media.TimeRange{Stream: &s.video.Stream, Kind: segment.KindVideo, Start: start, End: end})
 	if err == nil && len(excerpt.Samples) == 0 {
 		return nil, container.ErrUnsupported
@@ -157,9 +158,9 @@ func (s *parameterSearch) applyNextChange(sets *h264.ParameterSets, low, high ke
 	return high, err
 }
 
-// retryWithInheritedSets repeats encode with a search for inherited parameter sets, if only the decoder has noticed a mismatch.
-func (r *titleReader) retryWithInheritedSets(encode func() error) error {
-	err, video := encode(), r.data.Description.Video
+// RetryWithInheritedSets repeats encode with a search for inherited parameter sets, if only the decoder has noticed a mismatch.
+func (r *titleReader) RetryWithInheritedSets(encode func() error) error {
+	err, video := encode(), r.Data.Description.Video
 	if !errors.Is(err, transcode.ErrDamagedFrame) || r.hasDecoderFailed || video.HasAllInheritedSets || video.Codec != "h264" {
 		return err
 	}
@@ -167,13 +168,13 @@ func (r *titleReader) retryWithInheritedSets(encode func() error) error {
 	return encode()
 }
 
-// addPacketRepair sets RepairPacket of a video excerpt, and reports whether that inserts inherited parameter sets.
-func (r *titleReader) addPacketRepair(reader *container.Reader, excerpt *container.Excerpt) (inheritsSets bool, err error) {
+// AddPacketRepair sets RepairPacket of a video excerpt, and reports whether that inserts inherited parameter sets.
+func (r *titleReader) AddPacketRepair(content *container.Reader, excerpt *container.Excerpt) (inheritsSets bool, err error) {
 	var pendingSets, initialSets [][]byte
-	video, search := r.data.Description.Video, r.newParameterSearch(reader)
+	video, search := r.Data.Description.Video, r.newParameterSearch(content)
 	if search != nil && len(excerpt.Samples) > 0 {
-		readKeyframe := func() ([]byte, error) { return excerpt.ReadPayload(reader, excerpt.Samples[0]) }
-		instant := getSampleTime(excerpt, 0) - r.data.Description.Origin
+		readKeyframe := func() ([]byte, error) { return excerpt.ReadPayload(content, excerpt.Samples[0]) }
+		instant := getSampleTime(excerpt, 0) - r.Data.Description.Origin
 		if err := r.holdIndexedSeek(readKeyframe, excerpt.Samples[0].Offset, instant); err != nil {
 			return false, err
 		}
@@ -182,7 +183,7 @@ func (r *titleReader) addPacketRepair(reader *container.Reader, excerpt *contain
 			r.startsWithoutHEVCSets = inheritance.NewByteStream(video.Codec).SummarizePacket(payload, instant, true).NeedsEarlierSets()
 		}
 		search.isMismatchKnown = r.hasDecoderFailed
-		if pendingSets, err = search.findInheritedSets(excerpt); isDamage(err) {
+		if pendingSets, err = search.findInheritedSets(excerpt); reader.IsDamage(err) {
 			err = nil // The decoder reports it, if it affects these packets.
 		}
 		if initialSets = pendingSets; pendingSets == nil {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/inheritance"
@@ -20,7 +21,7 @@ type headScan struct {
 	search  *parameterSearch
 	extents []container.Extent
 	// file records the failures of authenticated reads.
-	file                        *unreadRecorder
+	file                        *reader.UnreadRecorder
 	sparseSource, checkedSource *io.SectionReader
 	// heads holds one element for each extent that has been scanned.
 	heads []packetHead
@@ -36,7 +37,7 @@ type packetHead struct {
 func newHeadScan(
 	ctx context.Context, search *parameterSearch, file source.File, sparseSource *io.SectionReader, extents []container.Extent,
 ) *headScan {
-	recorder := &unreadRecorder{File: file}
+	recorder := &reader.UnreadRecorder{File: file}
 	return &headScan{
 		search: search, extents: extents, file: recorder,
 		sparseSource: sparseSource, checkedSource: source.NewReader(source.LimitReadAhead(ctx, 0), recorder),
@@ -46,15 +47,15 @@ func newHeadScan(
 // readHead returns no packet if the one at extent is damaged.
 func (s *parameterSearch) readHead(content *io.SectionReader, extent container.Extent) ([]inheritance.Packet, error) {
 	search := s.withReader(container.NewSparseReader(content))
-	excerpt, err := s.data.getIndex().FindExtentStart(search.reader, s.video.Index, extent)
+	excerpt, err := s.Data.GetIndex().FindExtentStart(search.reader, s.video.Index, extent)
 	if err != nil || len(excerpt.Samples) == 0 {
-		return nil, ignoreDamage(err)
+		return nil, reader.IgnoreDamage(err)
 	}
 	sample := excerpt.Samples[0]
 	sample.Size = min(sample.Size, container.PacketPrefixBytes)
 	prefix, err := excerpt.ReadPayload(search.reader, sample)
 	if err != nil || len(prefix) < h264.LengthSize || int64(binary.BigEndian.Uint32(prefix)) > excerpt.Samples[0].Size {
-		return nil, ignoreDamage(err)
+		return nil, reader.IgnoreDamage(err)
 	}
 	return search.summarizeSamples(excerpt, container.PacketPrefixBytes)
 }
@@ -108,7 +109,7 @@ func (h *headScan) addHead(head packetHead, betweenReads func() error) (err erro
 
 func (h *headScan) authenticateHead(index int) (packetHead, error) {
 	packets, err := h.search.readHead(h.checkedSource, h.extents[index])
-	return packetHead{packets: packets, isUnread: len(packets) == 0 && h.file.getFirstError() != nil}, err
+	return packetHead{packets: packets, isUnread: len(packets) == 0 && h.file.GetFirstError() != nil}, err
 }
 
 func (h *headScan) listPackets() (packets []inheritance.Packet) {

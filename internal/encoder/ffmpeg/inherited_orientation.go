@@ -3,13 +3,14 @@ package ffmpeg
 import (
 	"sync/atomic"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
 // watchOrientationMessages returns a flag that a summarized packet with an effective display orientation message sets.
 func (s *parameterSearch) watchOrientationMessages() *atomic.Bool {
-	hasMessage, format := new(atomic.Bool), container.InferPacketFormat(s.data.Description)
+	hasMessage, format := new(atomic.Bool), container.InferPacketFormat(s.Data.Description)
 	s.visitPacket = func(payload []byte) {
 		if s.video.FollowsOrientationMessages() && format.HasOrientationMessage(payload) {
 			hasMessage.Store(true)
@@ -24,7 +25,7 @@ func (s *parameterSearch) findInheritedOrientations() (media.OrientationTable, e
 	if err != nil {
 		return nil, err
 	}
-	tracker := container.OrientationTracker{Format: container.InferPacketFormat(s.data.Description), Default: s.video.Orientation}
+	tracker := container.OrientationTracker{Format: container.InferPacketFormat(s.Data.Description), Default: s.video.Orientation}
 	var previousOffset int64
 	for number, end := range bounds[1:] {
 		excerpt, err := s.findExcerpt(bounds[number], end)
@@ -37,7 +38,7 @@ func (s *parameterSearch) findInheritedOrientations() (media.OrientationTable, e
 				tracker.AddPacket(payload, getSampleTime(excerpt, index), sample.IsKeyframe)
 			}
 		}
-		if ignoreDamage(err) != nil {
+		if reader.IgnoreDamage(err) != nil {
 			return nil, err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/inheritance"
@@ -51,7 +52,7 @@ func (s *parameterSearch) summarizeSamples(excerpt *container.Excerpt, prefixByt
 		for _, sample.Size = range slices.Compact([]int64{min(sample.Size, prefixBytes), sample.Size}) {
 			payload, err := excerpt.ReadPayload(s.reader, sample)
 			if err != nil {
-				return packets, ignoreDamage(err)
+				return packets, reader.IgnoreDamage(err)
 			} else if s.visitPacket != nil {
 				s.visitPacket(payload)
 			}
@@ -74,7 +75,7 @@ func (s *parameterSearch) summarizeIntactSamples(excerpt container.Excerpt) (pac
 		remaining := excerpt.Samples[len(next)+1:]
 		isPastDamage := func(index int) bool {
 			_, err := excerpt.ReadPayload(s.reader, remaining[index])
-			return err == nil || !isDamage(err) // summarizeSamples repeats the read, and returns any other error.
+			return err == nil || !reader.IsDamage(err) // summarizeSamples repeats the read, and returns any other error.
 		}
 		// Each failed read can load a whole chunk, so the search is exponential.
 		limit := 1
@@ -85,14 +86,6 @@ func (s *parameterSearch) summarizeIntactSamples(excerpt container.Excerpt) (pac
 	}
 }
 
-// ignoreDamage leaves damage to the encodes of the segments that need those packets.
-func ignoreDamage(err error) error {
-	if isDamage(err) {
-		return nil
-	}
-	return err
-}
-
 // summarizeRanges returns every packet of the timestamps from each element of bounds to the next.
 func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []inheritance.Packet, _ error) {
 	var group errgroup.Group
@@ -100,12 +93,12 @@ func (s *parameterSearch) summarizeRanges(bounds ...time.Duration) (packets []in
 	ranges := make([][]inheritance.Packet, len(bounds)-1)
 	for index := range ranges {
 		group.Go(func() error {
-			search := s.withReader(container.NewReader(s.openSource()))
+			search := s.withReader(container.NewReader(s.OpenSource()))
 			excerpt, err := search.findExcerpt(bounds[index], bounds[index+1])
 			if err == nil {
 				ranges[index], err = search.summarizeIntactSamples(*excerpt)
 			}
-			return ignoreDamage(err)
+			return reader.IgnoreDamage(err)
 		})
 	}
 	err := group.Wait()
@@ -134,7 +127,7 @@ func appendRange(packets, next []inheritance.Packet) []inheritance.Packet {
 // listHeadExtents returns the keyframes and the small packets before them, up to the first that is over maxBytes from the start.
 func (s *parameterSearch) listHeadExtents(pages container.Pages, maxBytes int64) (extents []container.Extent) {
 	previous := container.Extent{StartsWithKeyframe: true}
-	for extent := range s.data.getIndex().ListExtents(pages, &s.video.Stream, s.source.Size()) {
+	for extent := range s.Data.GetIndex().ListExtents(pages, &s.video.Stream, s.Source.Size()) {
 		if extent.StartsWithKeyframe {
 			if !previous.StartsWithKeyframe && previous.Bytes <= maxSetPacketBytes {
 				extents = append(extents, previous)
@@ -196,10 +189,10 @@ func (p *titleProbe) summarizeForProbe(ctx context.Context, search *parameterSea
 func (s *parameterSearch) summarizeReadablePackets(
 	ctx context.Context, file source.File, extents []container.Extent, bounds []time.Duration,
 ) ([]inheritance.Packet, error) {
-	recorder := &unreadRecorder{File: file}
-	s.openSource = func() *io.SectionReader { return source.NewReader(ctx, recorder) }
+	recorder := &reader.UnreadRecorder{File: file}
+	s.OpenSource = func() *io.SectionReader { return source.NewReader(ctx, recorder) }
 	packets, err := s.summarizeRanges(bounds...)
-	if err != nil || recorder.getFirstError() == nil {
+	if err != nil || recorder.GetFirstError() == nil {
 		return packets, err
 	}
 	gops := map[time.Duration][]inheritance.Packet{}
@@ -210,7 +203,7 @@ func (s *parameterSearch) summarizeReadablePackets(
 		}
 		gops[keyframeTime] = append(gops[keyframeTime], packet)
 	}
-	scan := newHeadScan(ctx, s, file, cmp.Or(file.NewSparseReader(ctx), s.openSource()), extents)
+	scan := newHeadScan(ctx, s, file, cmp.Or(file.NewSparseReader(ctx), s.OpenSource()), extents)
 	if err = scan.scanExtents(headBatchSize, ctx.Err); err == nil {
 		_, err = scan.findChanges(nil) // It authenticates the heads that a change consists of.
 	}
@@ -250,13 +243,13 @@ func scanHeads(scan *headScan) ([]inheritance.Packet, error) {
 // scanInheritedSets sets the fields of the video that describe its parameter sets.
 func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 	video := p.data.Description.Video
-	if !p.data.getIndex().HasStream(video.Index) {
+	if !p.data.GetIndex().HasStream(video.Index) {
 		return p.probeUnindexedSets(ctx)
 	}
-	search := (&titleReader{
-		data: p.data, source: p.source, loadPage: p.pages.LoadPage,
-		openSource: func() *io.SectionReader { return source.NewReader(ctx, p.file) },
-	}).newParameterSearch(nil)
+	search := (&titleReader{Reader: &reader.Reader{
+		Data: p.data, Source: p.source, LoadPage: p.pages.LoadPage,
+		OpenSource: func() *io.SectionReader { return source.NewReader(ctx, p.file) },
+	}}).newParameterSearch(nil)
 	if search == nil {
 		return nil
 	}
@@ -292,10 +285,10 @@ func (s *parameterSearch) hasOpenGOPs(pages container.Pages) (bool, error) {
 		return false, nil
 	}
 	found, err := s.readKeyframe(extents[1].Start+media.TimestampPrecision, 1)
-	if isDamage(err) {
+	if reader.IsDamage(err) {
 		found, err = s.readKeyframe(extents[len(extents)-1].Start+media.TimestampPrecision, 1)
 	}
-	return err == nil && container.HasNonIDRSlice(found.packets[0], s.video.NALLengthSize), ignoreDamage(err)
+	return err == nil && container.HasNonIDRSlice(found.packets[0], s.video.NALLengthSize), reader.IgnoreDamage(err)
 }
 
 // mayLackIDR reports whether packets lacks a keyframe at which another encode can start.
@@ -309,7 +302,7 @@ func (s *parameterSearch) mayLackIDR(pages container.Pages, packets []inheritanc
 	}
 	slices.Sort(readTimes)
 	var previous container.Extent
-	for extent := range s.data.getIndex().ListExtents(pages, &s.video.Stream, s.source.Size()) {
+	for extent := range s.Data.GetIndex().ListExtents(pages, &s.video.Stream, s.Source.Size()) {
 		if previous.StartsWithKeyframe && extent.Start > previous.Start && previous.Start > s.video.Start {
 			index, _ := slices.BinarySearch(readTimes, previous.Start-media.TimestampPrecision)
 			if index < len(readTimes) && readTimes[index] > previous.Start+media.TimestampPrecision {
@@ -332,11 +325,11 @@ func (s *parameterSearch) checkChanges(changes inheritance.Table) error {
 		// Only a mismatch of the keyframe is reliable: the other slice headers of a short GOP can all parse by chance.
 		excerpt, err := s.findFirstPackets(change.Time, 1)
 		if err != nil {
-			return ignoreDamage(err)
+			return reader.IgnoreDamage(err)
 		}
 		found, err := s.findInheritedSets(excerpt)
 		if err != nil {
-			return ignoreDamage(err)
+			return reader.IgnoreDamage(err)
 		} else if found == nil {
 			found = s.ConfiguredSets
 		}
@@ -350,11 +343,11 @@ func (s *parameterSearch) checkChanges(changes inheritance.Table) error {
 // startSeekCheck applies checkSeeks to the timestamps from start to end, in which an encode has met new parameter
 // sets, and to the next keyframe. The encode goes on, but its segments wait for the result.
 func (s *parameterSearch) startSeekCheck(start, end time.Duration) {
-	search := s.withReader(container.NewReader(s.openSource()))
+	search := s.withReader(container.NewReader(s.OpenSource()))
 	check := sync.OnceValue(func() error {
 		nextKeyframeTime, err := search.findNextKeyframe(end)
 		if err != nil {
-			return ignoreDamage(err)
+			return reader.IgnoreDamage(err)
 		}
 		packets, err := search.summarizeRanges(start, nextKeyframeTime+checkedPacketCount/4*search.video.SourceFrameDuration)
 		if err != nil {

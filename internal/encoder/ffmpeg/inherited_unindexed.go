@@ -7,6 +7,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/inheritance"
 )
@@ -34,7 +35,7 @@ func (p *titleProbe) probeUnindexedSets(ctx context.Context) (err error) {
 		}
 		if _, hasExited := errors.AsType[*process.ExitError](err); hasExited {
 			return nil // The encodes report any damage.
-		} else if isDamage(err) && !p.data.Description.IsMPEG() {
+		} else if reader.IsDamage(err) && !p.data.Description.IsMPEG() {
 			return p.sampleUnindexedSets(ctx) // An unreadable chunk has ended the scan.
 		}
 		return err
@@ -70,7 +71,7 @@ func (p *titleProbe) sampleUnindexedSets(ctx context.Context) error {
 	if errors.Is(err, errSampleComplete) {
 		return nil
 	}
-	return ignoreDamage(err)
+	return reader.IgnoreDamage(err)
 }
 
 // scanUnindexedSets reports whether a keyframe inherits other parameter sets than the first ones. It calls

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -13,7 +14,7 @@ import (
 // expectDamageWithFFmpeg7 ends the test as an expected failure if ffmpeg 7 or later is on PATH and err reports a damaged source.
 func (title *testTitle) expectDamageWithFFmpeg7(t *testing.T, err error) {
 	t.Helper()
-	if title.encoder.runner.IsFFmpeg7OrLater() && isDamage(err) {
+	if title.encoder.runner.IsFFmpeg7OrLater() && reader.IsDamage(err) {
 		knownbug.Expect(t, err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -57,7 +58,7 @@ func TestMatroskaAudioGapPlaysAroundAMissingChunk(t *testing.T) {
 	job, offset := title.newJob(firstAudioTrack, 125, 126), title.file.Size()/10
 	job.File = gappedFile{title.file, []source.Range{{Start: offset, End: offset + 1<<20}}}
 	err := title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })
-	expectSymptom(t, isDamage(err), "segment 125 is refused: %v", err)
+	expectSymptom(t, reader.IsDamage(err), "segment 125 is refused: %v", err)
 }
 
 // A program stream has one timestamp for each packet, so the times of the other frames in it are not stored.

@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/maypok86/otter/v2"
@@ -12,8 +11,6 @@ import (
 )
 
 const probeCacheBytes = 32 << 20
-
-var errTitleDataFormat = errors.New("another release wrote the encoder data of the manifest")
 
 func newProbeCache() *otter.Cache[segment.TitleVersion, encoder.Probe] {
 	computeWeight := func(_ segment.TitleVersion, cached encoder.Probe) uint32 {

@@ -79,6 +79,6 @@ func (p *titleProbe) computeSourceCosts(duration time.Duration) segment.SourceCo
 		firstFrame := video.FrameRate.FirstFrame(uint32(index))
 		firstFrameTimes[index] = origin + transcode.ComputeFrameTime(video.FrameRate, firstFrame) + time.Millisecond
 	}
-	extents := p.data.getIndex().ListExtents(p.pages, &video.Stream, p.source.Size())
+	extents := p.data.GetIndex().ListExtents(p.pages, &video.Stream, p.source.Size())
 	return container.ComputeSourceCosts(extents, origin, firstFrameTimes)
 }

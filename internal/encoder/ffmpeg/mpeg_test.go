@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
@@ -64,8 +65,8 @@ func TestSmallJumpInALargeStreamIsRemoved(t *testing.T) {
 }
 
 // editTitleData changes the encoder data of the title's manifest.
-func (title *testTitle) editTitleData(t *testing.T, edit func(*titleData)) {
-	var data titleData
+func (title *testTitle) editTitleData(t *testing.T, edit func(*reader.TitleData)) {
+	var data reader.TitleData
 	require.NoError(t, json.Unmarshal(title.Manifest.EncoderData, &data))
 	edit(&data)
 	var err error
@@ -76,7 +77,7 @@ func (title *testTitle) editTitleData(t *testing.T, edit func(*titleData)) {
 func TestJumpThatTheProbeMissedIsRefused(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateSmallJump(t, ""))
-	title.editTitleData(t, func(data *titleData) { data.Spans = data.Spans[:1] })
+	title.editTitleData(t, func(data *reader.TitleData) { data.Spans = data.Spans[:1] })
 	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 30))
 	_, err := title.encodeRun(t, segment.Track360p, 32, 33)
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))

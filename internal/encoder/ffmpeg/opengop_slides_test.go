@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -36,7 +37,7 @@ func TestSeekInOpenGOPSlidesShowsTheCurrentOne(t *testing.T) {
 func TestOrdinaryVideoHasNoSparseEnd(t *testing.T) {
 	t.Parallel()
 	for _, extension := range []string{"ts", "flv"} {
-		data, err := decodeTitleData(probeTitle(t, signal{extension: extension}.generateSource(t)).Manifest)
+		data, err := reader.DecodeTitleData(probeTitle(t, signal{extension: extension}.generateSource(t)).Manifest)
 		require.NoError(t, err)
 		require.False(t, data.Description.Video.HasSparseEnd, extension)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -175,7 +176,7 @@ func TestUnindexedOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 			require.True(t, title.isUpright(t, 4))
 			require.True(t, title.isUpright(t, 5))
 			if name != "sampled" {
-				title.editTitleData(t, func(data *titleData) { data.Description.Video.InheritedOrientations = nil })
+				title.editTitleData(t, func(data *reader.TitleData) { data.Description.Video.InheritedOrientations = nil })
 				require.ErrorContains(t, title.reviewProbeOfRevision2(t), "open GOPs did not inherit")
 			}
 		})
@@ -203,5 +204,5 @@ func TestReorderedAVIWithOrientationMessagesPlays(t *testing.T) {
 	title := probeTitle(t, generateFile(t, "avi", "%s -t 8 -c:v libx264 -x264-params keyint=25:scenecut=0:bframes=2 "+
 		"-bsf:v h264_metadata=display_orientation=insert:rotate=180", markerInput))
 	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
-	expectSymptom(t, isDamage(err), "segment 0 is refused: %v", err)
+	expectSymptom(t, reader.IsDamage(err), "segment 0 is refused: %v", err)
 }

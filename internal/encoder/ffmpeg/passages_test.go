@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -140,7 +141,7 @@ func TestUnplayablePassageIsNamed(t *testing.T) {
 func TestReviewFindsJoinedRecordings(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, joinedSource{extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions}.generateSource(t))
-	title.editTitleData(t, func(data *titleData) { data.Passages = nil })
+	title.editTitleData(t, func(data *reader.TitleData) { data.Passages = nil })
 	require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 }
 

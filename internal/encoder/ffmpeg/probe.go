@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/avi"
@@ -37,16 +38,16 @@ type titleProbe struct {
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
-	data     titleData
+	data     reader.TitleData
 	pages    container.Pages
 }
 
 func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	recorder := &unreadRecorder{File: file}
+	recorder := &reader.UnreadRecorder{File: file}
 	file = recorder
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
-		data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames,
+		data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames,
 		file: file, readsEveryPacket: e.readsEveryPacket, storedVideo: e.storedVideo,
 	}
 	p.preloadEnds(ctx)
@@ -60,14 +61,14 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		err = p.planCopies(source.NewReader(source.LimitReadAhead(ctx, 0), file), manifest, e.copyLimits)
 	}
 	if err == nil {
-		p.data.UnreadRanges = recorder.selectRanges()
+		p.data.UnreadRanges = recorder.SelectRanges()
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
-	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: err == nil && p.data.needsBackgroundAudit()}, err
+	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: err == nil && needsBackgroundAudit(&p.data)}, err
 }
 
 func classifyDescriptionError(err error) error {
-	if isDecodingFailure(err) {
+	if reader.IsDecodingFailure(err) {
 		return problem.Errorf(problem.UnsupportedMedia, "the source is not a supported media file: %w", err)
 	}
 	return err
@@ -86,23 +87,23 @@ func (p *titleProbe) preloadEnds(ctx context.Context) {
 
 // readContainer sets p.tables or p.metadata, if either applies.
 func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
-	reader := container.NewReader(p.source)
-	if p.tables, err = mp4.ReadTables(reader); err == nil {
+	packets := container.NewReader(p.source)
+	if p.tables, err = mp4.ReadTables(packets); err == nil {
 		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
-		return p.tables.DescribePlainFile(reader), nil
+		return p.tables.DescribePlainFile(packets), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
-	if p.metadata, err = matroska.ReadMetadata(reader); err == nil {
-		return p.metadata.DescribePlainFile(reader), nil
+	if p.metadata, err = matroska.ReadMetadata(packets); err == nil {
+		return p.metadata.DescribePlainFile(packets), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
-	if p.data.Patches, err = avi.RepairIndex(reader); errors.Is(err, container.ErrUnsupported) {
-		p.data.Patches, err = probe.PatchCutOpusPages(reader)
+	if p.data.Patches, err = avi.RepairIndex(packets); errors.Is(err, container.ErrUnsupported) {
+		p.data.Patches, err = probe.PatchCutOpusPages(packets)
 	}
 	p.source = mp4.ApplyPatches(p.source, p.data.Patches)
-	return nil, ignoreUnsupported(err)
+	return nil, reader.IgnoreUnsupported(err)
 }
 
 func (p *titleProbe) describeSource(ctx context.Context) error {

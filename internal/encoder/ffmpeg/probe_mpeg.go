@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 )
@@ -69,7 +70,7 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 	video := &description.Video.Stream
 	timeRange := media.TimeRange{Stream: video, Start: video.End, End: video.End + media.MaxInterleaveError}
 	excerpt, _, err := mpeg.FindVideoExcerpt(p.source, description, timeRange)
-	if isDamage(err) {
+	if reader.IsDamage(err) {
 		return nil
 	} else if err != nil {
 		return err

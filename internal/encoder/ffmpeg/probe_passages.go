@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/joined"
@@ -44,7 +45,7 @@ func (p *titleProbe) findPassages(ctx context.Context) (passages []container.Pas
 			programs = nil
 		}
 	}
-	return passages, programs, ignoreDamage(err)
+	return passages, programs, reader.IgnoreDamage(err)
 }
 
 // joinPassages probes each passage of a joined source as a file, and describes the title by all of them.
@@ -72,7 +73,7 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 		})
 	}
 	_ = group.Wait() // errs holds the results.
-	p.data = titleData{Format: titleDataFormat}
+	p.data = reader.TitleData{Format: reader.TitleDataFormat}
 	var warnings []string
 	for index, probed := range probes {
 		if err := errs[index]; problem.GetCode(err) == problem.UnsupportedMedia {
@@ -106,10 +107,10 @@ type passageProbe struct {
 }
 
 func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage) (*passageProbe, error) {
-	file := &passageFile{File: p.file, ranges: ranges}
+	file := &reader.PassageFile{File: p.file, Ranges: ranges}
 	probed := &titleProbe{
 		runner: p.runner, logger: p.logger, source: source.NewReader(ctx, file), file: file,
-		data: titleData{Format: titleDataFormat}, readsEveryPacket: p.readsEveryPacket,
+		data: reader.TitleData{Format: reader.TitleDataFormat}, readsEveryPacket: p.readsEveryPacket,
 	}
 	if err := classifyDescriptionError(probed.describeSource(ctx)); err != nil {
 		return nil, err
@@ -128,7 +129,7 @@ func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage)
 
 // addPassage lets a passage follow the others.
 func (p *titleProbe) addPassage(probed *passageProbe) {
-	added := passage{
+	added := reader.Passage{
 		Ranges: probed.ranges, AudioRanges: probed.audioRanges, AudioLead: probed.audioLead,
 		FirstPage: p.pages.AddPages(probed.pages...), Data: probed.data,
 	}
@@ -146,7 +147,7 @@ func (p *titleProbe) addPassage(probed *passageProbe) {
 
 // describePassages returns the tracks and the end of a joined title: the largest picture, the highest frame
 // rate, which it gives to the video of each passage, and the audio and subtitles of the passage that has most.
-func describePassages(passages []passage) *media.Description {
+func describePassages(passages []reader.Passage) *media.Description {
 	first := passages[0].Data.Description
 	title := &media.Description{Format: first.Format, Start: first.Start, Origin: first.Origin}
 	var videos []*media.Video

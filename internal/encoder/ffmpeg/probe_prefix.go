@@ -6,11 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
@@ -28,38 +28,8 @@ const (
 	prefixEndMargin = 5 * time.Second
 )
 
-// unreadableSuffix describes the part of a title from its first unreadable chunk on.
-type unreadableSuffix struct {
-	// FirstIndex is the first encoded segment that could need it.
-	FirstIndex uint32
-	Cause      string
-	// PlayableRanges holds the later segments that need no unreadable chunk.
-	PlayableRanges []segment.Range `json:",omitempty"`
-}
-
-// limitJob returns job up to the first segment that d.Suffix excludes, and the error for that segment.
-func (d *titleData) limitJob(job encoder.Job) (_ encoder.Job, suffixErr error) {
-	s := d.Suffix
-	if s == nil {
-		return job, nil
-	}
-	end := s.FirstIndex
-	// An embedded subtitle can start in a gap and last beyond it.
-	isEmbeddedSubtitle := job.Track.Kind() == segment.KindSubtitles && job.Track.Ordinal() < len(d.Description.Subtitles)
-	for _, playable := range s.PlayableRanges {
-		if playable.Start <= job.Segments.Start && !isEmbeddedSubtitle {
-			end = playable.End
-		}
-	}
-	if job.Segments.End <= end {
-		return job, nil
-	}
-	job.Segments.End = max(job.Segments.Start, end)
-	return job, problem.Errorf(problem.SourceDamaged, "segment %d of %s is not playable: %s", job.Segments.End, job.Track, s.Cause)
-}
-
 // prefixFile is the start of a file, with its sidecars.
-type prefixFile struct{ *passageFile }
+type prefixFile struct{ *reader.PassageFile }
 
 func (f prefixFile) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
 	return f.File.ReadSidecars(ctx)
@@ -68,16 +38,16 @@ func (f prefixFile) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) 
 // probeReadablePrefix follows a probe that has failed with cause after the reads in failed.
 // It returns cause if no segment can play.
 func (e *Encoder) probeReadablePrefix(
-	ctx context.Context, title segment.TitleRef, failed *unreadRecorder, cause error,
+	ctx context.Context, title segment.TitleRef, failed *reader.UnreadRecorder, cause error,
 ) (encoder.Probe, error) {
 	file := failed.File
 	for range maxPrefixProbeCount {
-		unread := failed.selectRanges()
+		unread := failed.SelectRanges()
 		if problem.GetCode(cause) != problem.SourceDamaged || len(unread) == 0 {
 			break
 		}
-		gapReads := &unreadRecorder{File: file}
-		gap, err := findGap(ctx, gapReads, 0, unread[0])
+		gapReads := &reader.UnreadRecorder{File: file}
+		gap, err := reader.FindGap(ctx, gapReads, 0, unread[0])
 		if err != nil {
 			return encoder.Probe{}, err
 		} else if gap.Start == 0 {
@@ -87,53 +57,22 @@ func (e *Encoder) probeReadablePrefix(
 		if problem.GetCode(readErr) != problem.SourceDamaged {
 			return encoder.Probe{}, problem.Errorf(problem.SourceUnavailable, "the chunks changed during the probe: %v", cause)
 		}
-		failed = &unreadRecorder{File: file}
-		prefix := prefixFile{&passageFile{File: failed, ranges: container.Passage{{End: gap.Start}}}}
+		failed = &reader.UnreadRecorder{File: file}
+		prefix := prefixFile{&reader.PassageFile{File: failed, Ranges: container.Passage{{End: gap.Start}}}}
 		p := &titleProbe{
 			runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, prefix), file: prefix,
-			data: titleData{Format: titleDataFormat}, usesBFrames: e.usesBFrames, readsEveryPacket: e.readsEveryPacket,
+			data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames, readsEveryPacket: e.readsEveryPacket,
 		}
 		manifest, err := p.describePrefix(ctx, failed, gap, readErr)
 		if err == nil {
-			p.data.UnreadRanges = append(failed.selectRanges(), gapReads.selectRanges()...)
+			p.data.UnreadRanges = append(failed.SelectRanges(), gapReads.SelectRanges()...)
 			manifest.EncoderData, err = json.Marshal(p.data)
-			return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: p.data.needsBackgroundAudit()}, err
-		} else if !isDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
+			return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: needsBackgroundAudit(&p.data)}, err
+		} else if !reader.IsDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
 			return encoder.Probe{}, err
 		}
 	}
 	return encoder.Probe{}, cause
-}
-
-// findGap returns a range of unreadable bytes from minOffset on: that which made the read of failed fail, or an earlier one.
-// The range includes the readable bytes at the ends of failed, and can include short readable ranges between two gaps.
-func findGap(ctx context.Context, file source.File, minOffset int64, failed source.Range) (gap source.Range, err error) {
-	ctx = source.LimitReadAhead(ctx, 0)
-	isReadable := func(offset int64) bool {
-		if err != nil || offset >= file.Size() {
-			return true
-		}
-		_, readErr := file.ReadAt(ctx, make([]byte, 1), offset)
-		if problem.GetCode(readErr) != problem.SourceDamaged {
-			err = readErr
-		}
-		return readErr == nil
-	}
-	findChange := func(low, high int64, isHighReadable bool) int64 {
-		return low + int64(sort.Search(int(high-low), func(index int) bool { return isReadable(low+int64(index)) == isHighReadable }))
-	}
-	low := failed.End - 1
-	if gap.Start = max(failed.Start, minOffset); !isReadable(gap.Start) {
-		gap.Start = findChange(minOffset, gap.Start, false)
-		low = gap.Start
-	}
-	const minStepBytes = 64 << 10
-	high := low
-	for !isReadable(high) {
-		low, high = high, min(high+max(minStepBytes, (high-gap.Start)/2), file.Size())
-	}
-	gap.End = findChange(low, high, true)
-	return gap, err
 }
 
 // describePrefix probes p.file, which is the part of file before gap. The bytes of gap fail with readErr.
@@ -153,12 +92,12 @@ func (p *titleProbe) describePrefix(
 		if probed, err = p.probePassage(ctx, container.Passage{{End: gap.Start}}); err != nil {
 			return nil, err
 		}
-		probed.data.Program, p.data = p.data.Program, titleData{Format: titleDataFormat}
+		probed.data.Program, p.data = p.data.Program, reader.TitleData{Format: reader.TitleDataFormat}
 		p.addPassage(probed)
 		warnings = probed.data.Description.Warnings
 	}
 	completeEnd, err := p.measureCompleteEnd(ctx, p.data.Passages[len(p.data.Passages)-1])
-	suffix := &unreadableSuffix{FirstIndex: segment.ToIndex(completeEnd), Cause: readErr.Error()}
+	suffix := &reader.UnreadableSuffix{FirstIndex: segment.ToIndex(completeEnd), Cause: readErr.Error()}
 	if p.data.Suffix = suffix; err == nil && probed != nil {
 		err = p.resumeAfterGaps(ctx, file, probed, gap)
 	}
@@ -167,9 +106,9 @@ func (p *titleProbe) describePrefix(
 	}
 	last, warning := p.data.Passages[len(p.data.Passages)-1], "not all segments after %s are playable: %v"
 	duration := last.End
-	if last.getEndOffset() < file.Size() {
+	if last.GetEndOffset() < file.Size() {
 		warning = "not all segments after %s are playable, and the duration is an estimate: %v"
-		duration = min(time.Duration(float64(last.End)*float64(file.Size())/float64(last.getEndOffset())), maxTitleDuration)
+		duration = min(time.Duration(float64(last.End)*float64(file.Size())/float64(last.GetEndOffset())), maxTitleDuration)
 		if declaredDuration > last.End+prefixEndMargin && declaredDuration < maxTitleDuration {
 			duration = declaredDuration
 		}
@@ -185,13 +124,14 @@ func (p *titleProbe) describePrefix(
 
 // measureCompleteEnd returns the media time up to which a truncated passage has the packets of all its streams. It
 // measures each stream alone, because one that the container stores late would otherwise get the end of the others.
-func (p *titleProbe) measureCompleteEnd(ctx context.Context, truncated passage) (time.Duration, error) {
+func (p *titleProbe) measureCompleteEnd(ctx context.Context, truncated reader.Passage) (time.Duration, error) {
 	description, end := truncated.Data.Description, truncated.End
-	reader := newTitleReader(ctx, encoder.Job{File: &passageFile{File: p.file, ranges: truncated.Ranges}}, truncated.Data, p.logger)
+	file := &reader.PassageFile{File: p.file, Ranges: truncated.Ranges}
+	reader := newTitleReader(ctx, encoder.Job{File: file}, truncated.Data, p.logger)
 	for _, stream := range description.ListMediaStreams() {
 		single := *description
 		single.Video, single.Audio, single.DeclaredDuration = nil, []*media.Audio{{Stream: *stream}}, stream.End-description.Start
-		if err := probe.MeasureEnds(ctx, p.runner, reader.source, &single); err != nil {
+		if err := probe.MeasureEnds(ctx, p.runner, reader.Source, &single); err != nil {
 			return 0, err
 		}
 		end = min(end, single.Audio[0].End-description.Origin)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/joined"
@@ -21,53 +22,25 @@ import (
 // maxResumeProbeCount bounds the probes of all ranges after the prefix.
 const maxResumeProbeCount = 16
 
-// paddedFile replaces a range of a file with padding.
-type paddedFile struct {
-	source.File
-	padding container.Padding
-}
-
-func (f paddedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	start, end := max(offset, f.padding.Start), min(offset+int64(len(buffer)), f.padding.End)
-	if start >= end {
-		return f.File.ReadAt(ctx, buffer, offset)
-	} else if count, err := f.File.ReadAt(ctx, buffer[:start-offset], offset); int64(count) < start-offset {
-		return count, err
-	}
-	clear(buffer[start-offset : end-offset])
-	copy(buffer[start-offset:end-offset], f.padding.Header[min(start-f.padding.Start, int64(len(f.padding.Header))):])
-	if int(end-offset) == len(buffer) {
-		return len(buffer), nil
-	}
-	count, err := f.File.ReadAt(ctx, buffer[end-offset:], end)
-	return int(end-offset) + count, err
-}
-
 // resumeAfterGaps adds the passages of file after gap, at which prefix ends, and sets p.data.Suffix.PlayableRanges.
 func (p *titleProbe) resumeAfterGaps(ctx context.Context, file source.File, prefix *passageProbe, gap source.Range) error {
-	if video := prefix.data.Description.Video; video != nil && dependsOnEarlierGOPs(video) {
+	if video := prefix.data.Description.Video; video != nil && reader.DependsOnEarlierGOPs(video) {
 		return nil
 	}
 	endOfFile := source.Range{Start: file.Size(), End: file.Size()}
 	for count, nextGap := 0, endOfFile; count < maxResumeProbeCount && gap.End < file.Size(); count++ {
-		recorder := &unreadRecorder{File: file}
+		recorder := &reader.UnreadRecorder{File: file}
 		err := p.addResumedPassage(ctx, recorder, prefix, source.Range{Start: gap.End, End: nextGap.Start})
-		if err != nil && !isDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
+		if err != nil && !reader.IsDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
 			return err
 		}
-		if unread := recorder.selectRanges(); err == nil || len(unread) == 0 || unread[0].End <= gap.End {
+		if unread := recorder.SelectRanges(); err == nil || len(unread) == 0 || unread[0].End <= gap.End {
 			gap, nextGap = nextGap, endOfFile
-		} else if nextGap, err = findGap(ctx, file, gap.End, unread[0]); err != nil {
+		} else if nextGap, err = reader.FindGap(ctx, file, gap.End, unread[0]); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// dependsOnEarlierGOPs reports whether the timestamps or the decoder state at a keyframe of video need the packets before it.
-func dependsOnEarlierGOPs(video *media.Video) bool {
-	return video.UntimedFrameCount > 0 || video.HasUnorderedTimestamps || video.HasUnknownKeyframes ||
-		video.HasUnindexedInheritedSets || len(video.InheritedSets) > 0 || video.OrientationSource == media.OrientationFromMessage
 }
 
 // findResumption returns the passage of the packets of content from offset on. p is the probe of a prefix of content.
@@ -91,7 +64,7 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 		return err
 	}
 	extended := *p
-	extended.file, extended.data.Passages = paddedFile{file, resumption.Padding}, slices.Clone(p.data.Passages)
+	extended.file, extended.data.Passages = reader.PaddedFile{File: file, Padding: resumption.Padding}, slices.Clone(p.data.Passages)
 	probed, err := extended.probePassage(ctx, resumption.Ranges)
 	if err != nil {
 		return err
@@ -102,7 +75,7 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 	}
 	description, previous := probed.data.Description, &extended.data.Passages[len(p.data.Passages)-1]
 	origin := previous.Data.Description.Origin
-	if passages != nil || !previous.isContinuedBy(description, origin) {
+	if passages != nil || !previous.IsContinuedBy(description, origin) {
 		return container.ErrUnsupported
 	}
 	start, err := probed.findCompleteStart(ctx)
@@ -128,13 +101,6 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 	p.data, p.pages = extended.data, extended.pages
 	p.data.Suffix.PlayableRanges = append(p.data.Suffix.PlayableRanges, playable)
 	return nil
-}
-
-// isContinuedBy reports whether next, which has media time 0 at the timestamp origin, continues p.
-func (p passage) isContinuedBy(next *media.Description, origin time.Duration) bool {
-	isSameStream := func(a, b *media.Stream) bool { return a.ID == b.ID && a.Codec == b.Codec && !b.HasUnreliableSeeks }
-	return slices.EqualFunc(p.Data.Description.ListMediaStreams(), next.ListMediaStreams(), isSameStream) &&
-		next.Origin-origin >= p.End
 }
 
 // findCompleteStart returns the timestamp from which a passage after a gap has the packets of all its streams.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -33,10 +34,10 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 	if video.HasAllSizes = p.readsEveryPacket && p.storedVideo == nil; !transcode.CanExtendLadder(video) {
 		return nil
 	}
-	reader := &titleReader{
-		data: p.data, source: p.source, loadPage: p.pages.LoadPage, runner: p.runner,
-		openSource: func() *io.SectionReader { return source.NewReader(source.LimitReadAhead(ctx, 0), p.file) },
-	}
+	reader := &titleReader{Reader: &reader.Reader{
+		Data: p.data, Source: p.source, LoadPage: p.pages.LoadPage, Runner: p.runner,
+		OpenSource: func() *io.SectionReader { return source.NewReader(source.LimitReadAhead(ctx, 0), p.file) },
+	}}
 	sampler := keyframeSampler{
 		titleReader: reader, count: sizeSampleCount, skipsUnchanged: true, extraTimes: p.listDensestKeyframes(),
 		isExhaustive: video.HasAllSizes || p.source.Size() <= maxSizeScanBytes,
@@ -54,7 +55,7 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 
 // listDensestKeyframes returns the times of the indexed keyframes, or GOPs, with most bytes. A larger picture needs more.
 func (p *titleProbe) listDensestKeyframes() (times []time.Duration) {
-	video, index := p.data.Description.Video, p.data.getIndex()
+	video, index := p.data.Description.Video, p.data.GetIndex()
 	if !index.HasStream(video.Index) {
 		return nil
 	}
@@ -86,31 +87,31 @@ type keyframeSampler struct {
 }
 
 func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe, error) {
-	description := s.data.Description
-	video, index := description.Video, s.data.getIndex()
+	description := s.Data.Description
+	video, index := description.Video, s.Data.GetIndex()
 	times := video.ListSampleTimes(s.count)
 	isFull := s.isExhaustive && video.HasAllSizes
 	switch {
 	case description.IsMPEG():
 		return s.sampleMPEGKeyframes(ctx)
 	case isFull && !video.HasAllInheritedSets: // Otherwise the index locates each SPS.
-		frames, err := probe.Scanner{Runner: s.runner, Source: s.source, Description: description}.ListFrameFormats(ctx)
-		return frames, ignoreDamage(err)
+		frames, err := probe.Scanner{Runner: s.Runner, Source: s.Source, Description: description}.ListFrameFormats(ctx)
+		return frames, reader.IgnoreDamage(err)
 	case description.Format == media.FormatFLV:
 		return nil, nil // Another codec configuration starts a passage.
 	case !index.HasStream(video.Index):
 		return s.sampleUnindexedKeyframes(ctx, times)
 	}
-	configuration, _ := index.ReadCodecConfiguration(s.loadPage, video.Index) // Most codecs have none.
-	_, first, err := s.readKeyframe(container.NewReader(s.source), video.Start)
+	configuration, _ := index.ReadCodecConfiguration(s.LoadPage, video.Index) // Most codecs have none.
+	_, first, err := s.readKeyframe(container.NewReader(s.Source), video.Start)
 	mayHaveLaterSPS := len(video.InheritedSets) > 0 || isFull && video.HasInBandSets
 	// Encoders that change the size of H.264 or HEVC put an SPS in every keyframe.
 	if err != nil || !mayHaveLaterSPS && container.LacksSPS(video.Codec, configuration, first) {
-		return nil, ignoreDamage(err)
+		return nil, reader.IgnoreDamage(err)
 	}
 	times = append(times, s.extraTimes...)
 	if isFull || s.isExhaustive && container.FindSizeHeader(video.Codec, configuration, first) != nil {
-		if times, err = s.listSizeChanges(configuration); ignoreDamage(err) != nil {
+		if times, err = s.listSizeChanges(configuration); reader.IgnoreDamage(err) != nil {
 			return nil, err
 		}
 	}
@@ -120,12 +121,12 @@ func (s keyframeSampler) sampleKeyframes(ctx context.Context) ([]probe.Keyframe,
 }
 
 func (s keyframeSampler) sampleUnindexedKeyframes(ctx context.Context, times []time.Duration) ([]probe.Keyframe, error) {
-	scanner, positions := probe.Scanner{Runner: s.runner, Source: s.source, Description: s.data.Description}, times
-	if s.isExhaustive && probe.CanSkipToKeyframes(s.data.Description.Video) {
+	scanner, positions := probe.Scanner{Runner: s.Runner, Source: s.Source, Description: s.Data.Description}, times
+	if s.isExhaustive && probe.CanSkipToKeyframes(s.Data.Description.Video) {
 		positions = nil
 	}
 	keyframes, err := scanner.SampleKeyframes(ctx, positions...)
-	if !isDamage(err) {
+	if !reader.IsDamage(err) {
 		return keyframes, err
 	}
 	// An unreadable chunk ends a process, so each sample gets its own.
@@ -138,27 +139,27 @@ func (s keyframeSampler) sampleUnindexedKeyframes(ctx context.Context, times []t
 func (s keyframeSampler) sampleMPEGKeyframes(ctx context.Context) (_ []probe.Keyframe, err error) {
 	var offsets []int64
 	if s.isExhaustive {
-		if offsets, err = mpeg.ListSequenceChanges(s.source, s.data.Description.Video); ignoreDamage(err) != nil {
+		if offsets, err = mpeg.ListSequenceChanges(s.Source, s.Data.Description.Video); reader.IgnoreDamage(err) != nil {
 			return nil, err
 		}
 		offsets = offsets[:min(len(offsets), maxDecodedSizeCount)]
 	}
 	for ordinal := range s.count {
-		offsets = append(offsets, s.source.Size()*int64(2*ordinal+1)/int64(2*s.count))
+		offsets = append(offsets, s.Source.Size()*int64(2*ordinal+1)/int64(2*s.count))
 	}
 	return collectKeyframes(offsets, func(offset int64) ([]probe.Keyframe, error) {
-		section, err := mpeg.FindChangedKeyframe(s.source, s.data.Description.Video, offset, s.skipsUnchanged)
+		section, err := mpeg.FindChangedKeyframe(s.Source, s.Data.Description.Video, offset, s.skipsUnchanged)
 		if section == nil {
 			return nil, err
 		}
-		return probe.Scanner{Runner: s.runner, Source: section, Description: s.data.Description}.SampleKeyframes(ctx)
+		return probe.Scanner{Runner: s.Runner, Source: section, Description: s.Data.Description}.SampleKeyframes(ctx)
 	})
 }
 
 // listSizeChanges returns the time of the first indexed keyframe with each header that states a size.
 func (s keyframeSampler) listSizeChanges(configuration []byte) (times []time.Duration, _ error) {
-	video, reader, isKnown := s.data.Description.Video, container.NewReader(s.source), map[string]bool{}
-	excerpt, err := s.data.getIndex().FindExcerpt(reader, s.loadPage,
+	video, reader, isKnown := s.Data.Description.Video, container.NewReader(s.Source), map[string]bool{}
+	excerpt, err := s.Data.GetIndex().FindExcerpt(reader, s.LoadPage,
 		media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: video.Start, End: video.End})
 	if err != nil {
 		return nil, err
@@ -186,7 +187,7 @@ func collectKeyframes[Position any](
 	for index, position := range positions {
 		group.Go(func() (err error) {
 			keyframes[index], err = decode(position)
-			return ignoreDamage(err)
+			return reader.IgnoreDamage(err)
 		})
 	}
 	err := group.Wait()
@@ -195,8 +196,8 @@ func collectKeyframes[Position any](
 
 // readKeyframe returns the indexed keyframe before instant, and the start of its packet.
 func (s keyframeSampler) readKeyframe(reader *container.Reader, instant time.Duration) (*container.Excerpt, []byte, error) {
-	excerpt, err := s.data.getIndex().FindExcerpt(reader, s.loadPage,
-		media.TimeRange{Stream: &s.data.Description.Video.Stream, Kind: segment.KindVideo, Start: instant, End: instant})
+	excerpt, err := s.Data.GetIndex().FindExcerpt(reader, s.LoadPage,
+		media.TimeRange{Stream: &s.Data.Description.Video.Stream, Kind: segment.KindVideo, Start: instant, End: instant})
 	if err != nil {
 		return nil, nil, err
 	} else if len(excerpt.Samples) == 0 {
@@ -214,13 +215,13 @@ func (s keyframeSampler) readKeyframe(reader *container.Reader, instant time.Dur
 func (s keyframeSampler) decodeKeyframe(
 	ctx context.Context, instant time.Duration, configuration, first []byte,
 ) ([]probe.Keyframe, error) {
-	video, reader := s.data.Description.Video, container.NewReader(s.openSource())
-	excerpt, prefix, err := s.readKeyframe(reader, instant)
+	video, packets := s.Data.Description.Video, container.NewReader(s.OpenSource())
+	excerpt, prefix, err := s.readKeyframe(packets, instant)
 	if header := container.FindSizeHeader(video.Codec, configuration, prefix); err != nil ||
 		!container.MayChangeFormat(video.Codec, configuration, prefix) ||
 		s.skipsUnchanged && header != nil && bytes.Equal(header, container.FindSizeHeader(video.Codec, configuration, first)) {
 		return nil, err
 	}
-	in := input.NewExcerptInput(excerpt, reader, media.TimeRange{Stream: &video.Stream}, keepEveryPacket)
-	return probe.ListKeyframes(ctx, s.runner, in.BuildProbeCommand(instant-in.TimestampOffset+media.MaxInterleaveError))
+	in := input.NewExcerptInput(excerpt, packets, media.TimeRange{Stream: &video.Stream}, reader.KeepEveryPacket)
+	return probe.ListKeyframes(ctx, s.Runner, in.BuildProbeCommand(instant-in.TimestampOffset+media.MaxInterleaveError))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
@@ -13,7 +14,7 @@ import (
 
 // refineVideo corrects the description of the video with what only the index or a scan reveals.
 func (p *titleProbe) refineVideo(ctx context.Context) error {
-	video, index := p.data.Description.Video, p.data.getIndex()
+	video, index := p.data.Description.Video, p.data.GetIndex()
 	if video == nil {
 		return nil
 	}
@@ -57,7 +58,7 @@ func (p *titleProbe) raiseMatroskaFrameRate() error {
 	excerpt, err := p.data.Matroska.FindExcerpt(container.NewReader(p.source), p.pages.LoadPage,
 		media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: video.Start, End: video.End})
 	if err != nil {
-		return ignoreDamage(err)
+		return reader.IgnoreDamage(err)
 	}
 	var times []time.Duration
 	for _, sample := range excerpt.Samples {

@@ -23,9 +23,9 @@ func TestEachFeedOfAnInputHasTheInheritedSets(t *testing.T) {
 		title := probeTitle(t, splice.Generate(t, name))
 		reader, err := openTitle(t.Context(), title.newJob(segment.Track360p, 11, 12), slog.Default())
 		require.NoError(t, err)
-		video := reader.data.Description.Video
+		video := reader.Data.Description.Video
 		require.NotEmpty(t, video.InheritedSets)
-		in, err := reader.buildIndexedInput(media.TimeRange{
+		in, err := reader.BuildIndexedInput(media.TimeRange{
 			Stream: &video.Stream, Kind: segment.KindVideo, Start: 22 * time.Second, End: 23 * time.Second,
 		})
 		require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
@@ -75,10 +76,10 @@ func newDefect(format string, arguments ...any) error {
 
 // Review implements encoder.Reviewer.
 func (e *Encoder) Review(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
-	recorder := &unreadRecorder{File: job.File}
+	recorder := &reader.UnreadRecorder{File: job.File}
 	job.File = recorder
 	result, err := e.reviewProbe(process.MarkConfidential(ctx, job.File.IsEncrypted()), job)
-	return result, cmp.Or(recorder.getFirstError(), err) // A failed read can also be the cause of a difference.
+	return result, cmp.Or(recorder.GetFirstError(), err) // A failed read can also be the cause of a difference.
 }
 
 func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Probe, error) {
@@ -86,7 +87,7 @@ func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Pro
 	if err != nil {
 		return encoder.Probe{}, err
 	}
-	result, err := e.newReviewProber(job.Manifest, stored.data).Probe(ctx, job.Title, job.File)
+	result, err := e.newReviewProber(job.Manifest, stored.Data).Probe(ctx, job.Title, job.File)
 	if problem.GetCode(err) == problem.UnsupportedMedia {
 		return result, newDefect("%v", err)
 	} else if err != nil {
@@ -115,13 +116,13 @@ func (e *Encoder) reviewProbe(ctx context.Context, job encoder.Job) (encoder.Pro
 	}
 	r.keepStoredFormat()
 	if result.HasStaleSidecars, err = r.keepStoredSidecars((*container.Pages)(&result.IndexPages)); err == nil {
-		result.Manifest.EncoderData, err = json.Marshal(r.current.data)
+		result.Manifest.EncoderData, err = json.Marshal(r.current.Data)
 	}
 	return result, err
 }
 
 // newReviewProber returns an encoder whose probe repeats the decisions that the settings of an earlier worker have made.
-func (e *Encoder) newReviewProber(manifest *segment.Manifest, data titleData) *Encoder {
+func (e *Encoder) newReviewProber(manifest *segment.Manifest, data reader.TitleData) *Encoder {
 	prober := *e
 	if prober.copyLimits.AudioBitsPerSecond = math.MaxInt32; len(manifest.Original.Tracks) > 0 {
 		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
@@ -142,7 +143,7 @@ func (r *review) keepEncodedAudio() {
 }
 
 func (r *review) compareStreams(context.Context) error {
-	stored, current := r.stored.data.Description, r.current.data.Description
+	stored, current := r.stored.Data.Description, r.current.Data.Description
 	isSameStream := func(a, b *media.Stream) bool { return a.Index == b.Index && a.ProgramID == b.ProgramID }
 	if !slices.EqualFunc(stored.ListMediaStreams(), current.ListMediaStreams(), isSameStream) ||
 		!slices.EqualFunc(stored.Subtitles, current.Subtitles, isSameStream) || (stored.Video == nil) != (current.Video == nil) {
@@ -186,14 +187,14 @@ func (r *review) keepStoredFormat() {
 // The files or the parser can have changed, and all segments of a track must come from the same cues.
 func (r *review) keepStoredSidecars(pages *container.Pages) (isStale bool, err error) {
 	var storedCues [][]byte
-	for _, number := range r.stored.data.SidecarPages {
-		page, err := r.stored.loadPage(number)
+	for _, number := range r.stored.Data.SidecarPages {
+		page, err := r.stored.LoadPage(number)
 		if err != nil {
 			return false, err
 		}
 		storedCues = append(storedCues, page)
 	}
-	current, hasSameCues := &r.current.data, func(cues []byte, number uint32) bool { return bytes.Equal(cues, (*pages)[number]) }
+	current, hasSameCues := &r.current.Data, func(cues []byte, number uint32) bool { return bytes.Equal(cues, (*pages)[number]) }
 	if slices.EqualFunc(storedCues, current.SidecarPages, hasSameCues) {
 		return false, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -24,7 +25,7 @@ const (
 )
 
 func (r *review) comparePassages(context.Context) error {
-	if count := len(r.current.data.Passages); count != len(r.stored.data.Passages) {
+	if count := len(r.current.Data.Passages); count != len(r.stored.Data.Passages) {
 		return newDefect("the %d passages of the source were played as one, or with a wrong timestamp", count)
 	}
 	return nil
@@ -32,15 +33,15 @@ func (r *review) comparePassages(context.Context) error {
 
 // checkOutliers finds a wrong timestamp, up to which the picture froze or the sound was silent. Only MP4 has a table of them.
 func (r *review) checkOutliers(context.Context) error {
-	data, source, hasOutlier := r.current.data, r.current.source, false
+	data, source, hasOutlier := r.current.Data, r.current.Source, false
 	for _, track := range data.MP4 {
 		hasOutlier = hasOutlier || track.HasOutlier
 	}
-	if r.current.outliers != nil && source.Size() <= maxFullReviewBytes {
+	if r.current.Outliers != nil && source.Size() <= maxFullReviewBytes {
 		if _, err := io.Copy(io.Discard, io.NewSectionReader(source, 0, source.Size())); err != nil {
 			return err
 		}
-		hasOutlier = r.current.outliers.HasOutlier()
+		hasOutlier = r.current.Outliers.HasOutlier()
 	}
 	if data.Matroska != nil && source.Size() <= maxFullReviewBytes {
 		for ordinal, stream := range data.Description.ListMediaStreams() {
@@ -48,9 +49,9 @@ func (r *review) checkOutliers(context.Context) error {
 			if ordinal == 0 && data.Description.Video != nil {
 				timeRange.Kind = segment.KindVideo
 			}
-			excerpt, err := data.Matroska.FindExcerpt(container.NewReader(source), r.current.loadPage, timeRange)
+			excerpt, err := data.Matroska.FindExcerpt(container.NewReader(source), r.current.LoadPage, timeRange)
 			if err != nil {
-				return ignoreDamage(err)
+				return reader.IgnoreDamage(err)
 			}
 			hasOutlier = hasOutlier || excerpt.HasOutlier
 		}
@@ -63,7 +64,7 @@ func (r *review) checkOutliers(context.Context) error {
 
 // checkPictureFormats finds video whose frames were converted with other colours, or shown with another shape, than they state.
 func (r *review) checkPictureFormats(ctx context.Context) error {
-	stored, current := r.stored.data.Description.Video, r.current.data.Description.Video
+	stored, current := r.stored.Data.Description.Video, r.current.Data.Description.Video
 	switch {
 	case current == nil:
 		return nil
@@ -78,7 +79,7 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 	case !current.CanChangeSize():
 		return nil
 	}
-	r.current.runner = r.runner
+	r.current.Runner = r.runner
 	keyframes, err := keyframeSampler{titleReader: r.current, count: formatSampleCount}.sampleKeyframes(ctx)
 	for _, keyframe := range keyframes {
 		if transcode.InferFrameConversion(current, keyframe.FrameFormat) != transcode.InferConversion(stored) {
@@ -95,28 +96,28 @@ func (r *review) checkPictureFormats(ctx context.Context) error {
 
 // checkOrientationChanges finds frames that state another orientation than the first.
 func (r *review) checkOrientationChanges(ctx context.Context) (err error) {
-	description := r.current.data.Description
+	description := r.current.Data.Description
 	video := description.Video
 	if video == nil || !video.FollowsOrientationMessages() {
 		return nil
 	}
 	var tracker *container.OrientationTracker
-	if times := video.ListSampleTimes(formatSampleCount); r.current.data.getIndex().HasStream(video.Index) {
+	if times := video.ListSampleTimes(formatSampleCount); r.current.Data.GetIndex().HasStream(video.Index) {
 		tracker, err = r.trackIndexedOrientation(times)
 	} else {
-		scanner := probe.Scanner{Runner: r.runner, Source: r.current.source, Description: description}
+		scanner := probe.Scanner{Runner: r.runner, Source: r.current.Source, Description: description}
 		tracker, err = scanner.SampleOrientation(ctx, times)
 	}
 	if instant, isFound := tracker.FindDeviation(); isFound {
 		return newDefect("the change of the orientation at timestamp %s was ignored", instant)
 	}
-	return ignoreDamage(err)
+	return reader.IgnoreDamage(err)
 }
 
 // trackIndexedOrientation reads every packet of a small source, and the keyframe before each of times of a large one.
 func (r *review) trackIndexedOrientation(times []time.Duration) (*container.OrientationTracker, error) {
-	video, reader := r.current.data.Description.Video, container.NewReader(r.current.source)
-	format := container.InferPacketFormat(r.current.data.Description)
+	video, reader := r.current.Data.Description.Video, container.NewReader(r.current.Source)
+	format := container.InferPacketFormat(r.current.Data.Description)
 	tracker := &container.OrientationTracker{Format: format, Default: video.Orientation}
 	isSmall := reader.Size() <= maxFullReviewBytes
 	if isSmall {
@@ -127,7 +128,7 @@ func (r *review) trackIndexedOrientation(times []time.Duration) (*container.Orie
 		if isSmall {
 			timeRange.End = video.End
 		}
-		excerpt, err := r.current.data.getIndex().FindExcerpt(reader, r.current.loadPage, timeRange)
+		excerpt, err := r.current.Data.GetIndex().FindExcerpt(reader, r.current.LoadPage, timeRange)
 		if err != nil {
 			return tracker, err
 		} else if !isSmall {
@@ -147,12 +148,12 @@ func (r *review) trackIndexedOrientation(times []time.Duration) (*container.Orie
 
 // checkMPEG4Seeks finds titles in which a seek of ffmpeg 7 or later, if this worker has it, started at a predicted frame.
 func (r *review) checkMPEG4Seeks(ctx context.Context) error {
-	description := r.current.data.Description
+	description := r.current.Data.Description
 	if description.Video == nil || description.Video.Codec != "mpeg4" || !r.runner.IsFFmpeg7OrLater() {
 		return nil
 	}
 	if !description.IsMPEG() {
-		scan, err := probe.Scanner{Runner: r.runner, Source: r.current.source, Description: description}.ScanKeyframes(ctx)
+		scan, err := probe.Scanner{Runner: r.runner, Source: r.current.Source, Description: description}.ScanKeyframes(ctx)
 		if err != nil || scan.FlaggedPacketCount <= len(scan.Keyframes) {
 			return classifyReviewError(err)
 		}
@@ -162,11 +163,11 @@ func (r *review) checkMPEG4Seeks(ctx context.Context) error {
 
 // checkAVISeeks finds titles in which the frames after a seek were shown late.
 func (r *review) checkAVISeeks(ctx context.Context) error {
-	description := r.current.data.Description
+	description := r.current.Data.Description
 	if description.Video == nil || !description.Video.ReadsByIndex {
 		return nil
 	}
-	isShifted, err := probe.Scanner{Runner: r.runner, Source: r.current.source, Description: description}.HasShiftedAVISeeks(ctx)
+	isShifted, err := probe.Scanner{Runner: r.runner, Source: r.current.Source, Description: description}.HasShiftedAVISeeks(ctx)
 	if isShifted {
 		return newDefect("dropped frames were counted twice after a seek")
 	}
@@ -175,7 +176,7 @@ func (r *review) checkAVISeeks(ctx context.Context) error {
 
 // checkSampleRates finds AAC in a transport stream that was chopped after a change of its sample rate.
 func (r *review) checkSampleRates(ctx context.Context) error {
-	description, source := r.current.data.Description, r.current.source
+	description, source := r.current.Data.Description, r.current.Source
 	isAAC := func(audio *media.Audio) bool { return strings.HasPrefix(audio.Codec, "aac") }
 	if description.Format != media.FormatMPEGTS || !slices.ContainsFunc(description.Audio, isAAC) {
 		return nil
@@ -183,7 +184,7 @@ func (r *review) checkSampleRates(ctx context.Context) error {
 	for ordinal := range int64(sizeSampleCount) {
 		offset := source.Size() * (2*ordinal + 1) / (2 * sizeSampleCount)
 		sample, err := probe.Describe(ctx, r.runner, io.NewSectionReader(source, offset, min(audioSampleBytes, source.Size()-offset)))
-		if isDamage(err) || problem.GetCode(err) == problem.UnsupportedMedia {
+		if reader.IsDamage(err) || problem.GetCode(err) == problem.UnsupportedMedia {
 			continue
 		} else if err != nil {
 			return err

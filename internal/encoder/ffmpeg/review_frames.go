@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
@@ -35,12 +36,12 @@ func (r *segmentReview) checkHeldFrame(ctx context.Context) error {
 	if err != nil || len(samples) >= minSettledFrameCount && len(samples[len(samples)-1].Data) > maxRepeatedFrameBytes {
 		return err
 	}
-	if r.reader.data.MP4.HasStream(r.reader.data.Description.Video.Index) {
+	if r.reader.Data.MP4.HasStream(r.reader.Data.Description.Video.Index) {
 		if isOpen, err := r.startsInOpenGOP(); !isOpen {
-			return ignoreDamage(err)
+			return reader.IgnoreDamage(err)
 		}
 	}
-	return ignoreDamage(r.encoder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) error {
+	return reader.IgnoreDamage(r.encoder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) error {
 		expected, err := r.decodeLastFrame(ctx, rebuilt)
 		if err != nil {
 			return err
@@ -55,16 +56,16 @@ func (r *segmentReview) checkHeldFrame(ctx context.Context) error {
 
 // startsInOpenGOP reports whether the segment of indexed video is decoded from an H.264 keyframe that is no IDR picture.
 func (r *segmentReview) startsInOpenGOP() (bool, error) {
-	description, reader := r.reader.data.Description, container.NewReader(r.reader.source)
+	description, packets := r.reader.Data.Description, container.NewReader(r.reader.Source)
 	video := description.Video
 	if video.Codec != "h264" {
 		return false, nil
 	}
 	start := description.Origin + r.job.Manifest.GetTimeline(r.job.Manifest.FindTrack(r.job.Track)).GetStart(r.job.Segments.Start) +
 		video.SourceFrameDuration/2
-	excerpt, err := r.reader.data.getIndex().FindExcerpt(reader, r.reader.loadPage,
+	excerpt, err := r.reader.Data.GetIndex().FindExcerpt(packets, r.reader.LoadPage,
 		media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: start, End: start})
-	return err == nil && !startsWithIDR(reader, excerpt, video.NALLengthSize), err
+	return err == nil && !reader.StartsWithIDR(packets, excerpt, video.NALLengthSize), err
 }
 
 // checkEditedFrames finds a frame of a video segment that the source does not show there.

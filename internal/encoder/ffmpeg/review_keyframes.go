@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -26,12 +27,12 @@ const (
 
 // checkZeroRuns finds zero-filled ranges that a demuxer has skipped. Zeros can be padding, so the video must also fail to encode.
 func (r *review) checkZeroRuns(ctx context.Context) error {
-	description, size := r.current.data.Description, r.current.source.Size()
+	description, size := r.current.Data.Description, r.current.Source.Size()
 	skipsDamage := slices.Contains([]string{"flv", "ogg", "asf", "mxf", "nut", "rm", media.FormatMPEGPS}, description.Format)
 	if description.Video == nil || size > maxFullReviewBytes || !skipsDamage {
 		return nil
 	}
-	detector := &mpeg.ZeroRunDetector{Source: r.current.source}
+	detector := &mpeg.ZeroRunDetector{Source: r.current.Source}
 	if _, err := io.Copy(io.Discard, io.NewSectionReader(detector, 0, size)); err != nil || !detector.HasZeroRun {
 		return err
 	}
@@ -44,7 +45,7 @@ func (r *review) checkZeroRuns(ctx context.Context) error {
 
 // checkKeyframes finds zero-filled ranges, false keyframes and changes of the picture format.
 func (r *review) checkKeyframes(ctx context.Context) error {
-	description, source := r.current.data.Description, r.current.source
+	description, source := r.current.Data.Description, r.current.Source
 	video := description.Video
 	if video == nil {
 		return nil
@@ -94,7 +95,7 @@ func checkKeyframeScan(video *media.Video, scan probe.KeyframeScan, indexedTimes
 
 // inspectIndexedPackets returns the timestamps of the keyframes that it has read.
 func (r *review) inspectIndexedPackets() ([]time.Duration, error) {
-	if r.current.source.Size() <= maxFullReviewBytes {
+	if r.current.Source.Size() <= maxFullReviewBytes {
 		return r.inspectExcerpt(0, r.findLastFrame())
 	}
 	var times [reviewSampleCount][]time.Duration
@@ -111,7 +112,7 @@ func (r *review) inspectIndexedPackets() ([]time.Duration, error) {
 }
 
 func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []time.Duration, err error) {
-	video, reader := r.current.data.Description.Video, container.NewReader(r.current.source)
+	video, content := r.current.Data.Description.Video, container.NewReader(r.current.Source)
 	excerpt, timeRange, err := r.findExcerpt(firstFrame, lastFrame)
 	if excerpt == nil {
 		return nil, err
@@ -124,15 +125,15 @@ func (r *review) inspectExcerpt(firstFrame, lastFrame int64) (keyframeTimes []ti
 		hasPadding = container.AbsorbPadding(payload, video.NALLengthSize) || hasPadding
 		return payload
 	}
-	if err := excerpt.WritePackets(io.Discard, reader, timeRange, keepEveryPacket); err != nil {
+	if err := excerpt.WritePackets(io.Discard, content, timeRange, reader.KeepEveryPacket); err != nil {
 		return nil, classifyReviewError(err)
 	} else if hasPadding {
 		return nil, newDefect("padded packets were not decoded")
 	}
-	configuration, _ := r.current.data.getIndex().ReadCodecConfiguration(r.current.loadPage, video.Index) // Most codecs have none.
+	configuration, _ := r.current.Data.GetIndex().ReadCodecConfiguration(r.current.LoadPage, video.Index) // Most codecs have none.
 	hasSPS := len(configuration) > 0 && (video.Codec == "h264" || video.Codec == "hevc")
 	for _, sample := range slices.DeleteFunc(excerpt.Samples, func(sample container.Sample) bool { return !sample.IsKeyframe }) {
-		packet, err := excerpt.ReadPayload(reader, sample)
+		packet, err := excerpt.ReadPayload(content, sample)
 		if err != nil {
 			return nil, err
 		}

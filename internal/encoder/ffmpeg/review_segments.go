@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
@@ -32,7 +33,7 @@ func (r *review) compareCopiedTracks(context.Context) error {
 		case current == nil:
 			return newDefect("track %s cannot be copied: %s", stored.Track, r.currentManifest.Original.Refusals[stored.Track])
 		case !slices.Equal(current.Starts, stored.Starts),
-			stored.Track.Kind() == segment.KindAudio && !r.current.data.Remux.AdoptAudioPlan(r.stored.data.Remux, ordinal):
+			stored.Track.Kind() == segment.KindAudio && !r.current.Data.Remux.AdoptAudioPlan(r.stored.Data.Remux, ordinal):
 			return newDefect("the segments of track %s start at other times now", stored.Track)
 		}
 	}
@@ -42,14 +43,14 @@ func (r *review) compareCopiedTracks(context.Context) error {
 // ReviewSegment implements encoder.Reviewer.
 func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []byte, probeRevision int) error {
 	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
-	recorder := &unreadRecorder{File: job.File}
+	recorder := &reader.UnreadRecorder{File: job.File}
 	job.File = recorder
-	reader, err := openTitle(ctx, job, e.logger)
+	title, err := openTitle(ctx, job, e.logger)
 	if err != nil {
 		return err
 	}
-	reader.adaptToRunner(e.runner)
-	r := &segmentReview{encoder: e, job: job, reader: reader, stored: stored, probeRevision: probeRevision}
+	title.AdaptToRunner(e.runner)
+	r := &segmentReview{encoder: e, job: job, reader: title, stored: stored, probeRevision: probeRevision}
 	switch {
 	case job.Track.Kind() == segment.KindSubtitles:
 		err = r.checkSubtitles(ctx)
@@ -57,12 +58,12 @@ func (e *Encoder) ReviewSegment(ctx context.Context, job encoder.Job, stored []b
 		err = r.checkCopy(ctx)
 	case job.Track.Kind() == segment.KindVideo:
 		if err = r.checkHeldFrame(ctx); err == nil && job.MayHaveEditedSource {
-			err = ignoreDamage(r.checkEditedFrames(ctx))
+			err = reader.IgnoreDamage(r.checkEditedFrames(ctx))
 		}
 	default:
 		err = r.checkAudio(ctx)
 	}
-	return cmp.Or(err, recorder.getFirstError())
+	return cmp.Or(err, recorder.GetFirstError())
 }
 
 // segmentReview compares one stored object with the source.
@@ -88,7 +89,7 @@ func (r *segmentReview) checkCopy(ctx context.Context) error {
 	needsEncode := errors.Is(err, media.ErrNeedsEncode)
 	switch {
 	case needsEncode && !isRecord && r.probeRevision >= firstRepairingRevision &&
-		r.reader.data.Remux.MayBeReplacement(r.job.Track, r.stored):
+		r.reader.Data.Remux.MayBeReplacement(r.job.Track, r.stored):
 		if r.job.Track.Kind() == segment.KindAudio {
 			return r.checkSilence(ctx)
 		}
@@ -104,7 +105,7 @@ func (r *segmentReview) checkCopy(ctx context.Context) error {
 
 func (r *segmentReview) checkAudio(ctx context.Context) error {
 	if r.probeRevision < firstRepairingRevision {
-		description := r.reader.data.Description
+		description := r.reader.Data.Description
 		start := description.Origin + segment.GetStart(r.job.Segments.Start)
 		audio := description.ListAudioTracks()[r.job.Track.Ordinal()][0]
 		if err := r.reader.findDroppedAudio(ctx, audio, start, start+segment.Duration); err != nil {
@@ -121,7 +122,7 @@ func (r *segmentReview) checkSilence(ctx context.Context) error {
 	if err != nil || !hasFrameRun(len(stored), isSilent) {
 		return err
 	}
-	return ignoreDamage(r.encoder.Encode(ctx, r.job, func(_ uint32, data []byte) error {
+	return reader.IgnoreDamage(r.encoder.Encode(ctx, r.job, func(_ uint32, data []byte) error {
 		rebuilt, err := fragment.ParseSamples(data)
 		isLost := func(index int) bool { return isSilent(index) && len(rebuilt[index].Data) >= minAudibleFrameBytes }
 		if hasFrameRun(min(len(stored), len(rebuilt)), isLost) {
@@ -148,13 +149,13 @@ var cueDecoration = regexp.MustCompile(`(?m)^\S+ --> \S+$|</?[biu]>`)
 // checkSubtitles finds lost cues, text that was dropped as markup, and markup that was shown as text. Review has compared
 // the cues of the sidecars. Of a large source, it rebuilds only the segments that show a sign of a defect.
 func (r *segmentReview) checkSubtitles(ctx context.Context) error {
-	isEmbedded := r.job.Track.Ordinal() < len(r.reader.data.Description.Subtitles)
+	isEmbedded := r.job.Track.Ordinal() < len(r.reader.Data.Description.Subtitles)
 	isSuspect, err := r.lacksIndexedCues(bytes.Count(r.stored, []byte(" --> ")))
 	isSuspect = isSuspect || bytes.Contains(r.stored, []byte("&lt;"))
 	if err == nil && !isSuspect && isEmbedded && bytes.Contains(r.stored, []byte(" --> ")) {
-		isSuspect, err = r.reader.inheritsRollUpMode(r.reader.data.Description.Subtitles[r.job.Track.Ordinal()])
+		isSuspect, err = r.reader.inheritsRollUpMode(r.reader.Data.Description.Subtitles[r.job.Track.Ordinal()])
 	}
-	if err != nil || !isSuspect && (!isEmbedded || r.reader.source.Size() > maxSubtitleReviewBytes) {
+	if err != nil || !isSuspect && (!isEmbedded || r.reader.Source.Size() > maxSubtitleReviewBytes) {
 		return err
 	}
 	return r.encoder.Encode(ctx, r.job, func(_ uint32, rebuilt []byte) error {
@@ -167,7 +168,7 @@ func (r *segmentReview) checkSubtitles(ctx context.Context) error {
 
 // lacksIndexedCues reports whether the cue points of a Matroska stream list more than cueCount cues in the segment.
 func (r *segmentReview) lacksIndexedCues(cueCount int) (bool, error) {
-	index, description := r.reader.data.Matroska, r.reader.data.Description
+	index, description := r.reader.Data.Matroska, r.reader.Data.Description
 	if index == nil || r.job.Track.Ordinal() >= len(description.Subtitles) {
 		return false, nil
 	}
@@ -175,7 +176,7 @@ func (r *segmentReview) lacksIndexedCues(cueCount int) (bool, error) {
 	if cuePage == nil {
 		return false, nil
 	}
-	page, err := r.reader.loadPage(*cuePage)
+	page, err := r.reader.LoadPage(*cuePage)
 	start := description.Origin + segment.GetStart(r.job.Segments.Start)
 	for cue := range container.DecodeSamples(page) {
 		if index.Timescale.ConvertToDuration(cue.PTS) < start+segment.Duration &&

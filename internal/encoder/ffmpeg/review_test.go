@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/segment"
@@ -60,7 +61,7 @@ func TestReviewFindsChangedTracks(t *testing.T) {
 		"duration":   func(title *testTitle) { title.Manifest.Duration /= 2 },
 		"frame rate": func(title *testTitle) { title.Manifest.Tracks[0].FrameRate.Frames = 1 },
 		"other streams": func(title *testTitle) {
-			title.editTitleData(t, func(data *titleData) { data.Description.Audio = nil })
+			title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio = nil })
 		},
 	} {
 		title := probeTitle(t, data)
@@ -109,7 +110,7 @@ func TestReviewFindsTheResultsOfAFailedScan(t *testing.T) {
 		title.Manifest.RevisionLag = segment.ProbeRevision - firstRepairingRevision
 		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
 		require.NoError(t, err, name)
-		title.editTitleData(t, func(data *titleData) { testCase.editVideo(data.Description.Video) })
+		title.editTitleData(t, func(data *reader.TitleData) { testCase.editVideo(data.Description.Video) })
 		_, err = title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
 		require.ErrorIs(t, err, segment.ErrSuperseded, name)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
@@ -20,19 +21,19 @@ const (
 )
 
 func (r *review) checkAudio(context.Context) error {
-	for offset, audio := range r.current.data.Description.Audio {
-		stored := r.stored.data.Description.Audio[offset]
+	for offset, audio := range r.current.Data.Description.Audio {
+		stored := r.stored.Data.Description.Audio[offset]
 		if !slices.Equal(audio.Gains, stored.Gains) {
 			return newDefect("the channels of audio stream %d are mixed differently now", audio.Index)
 		}
-		if r.current.data.Matroska != nil && audio.Start < 0 && (audio.FramePhase-stored.FramePhase)%max(audio.FrameStep, 1) != 0 {
+		if r.current.Data.Matroska != nil && audio.Start < 0 && (audio.FramePhase-stored.FramePhase)%max(audio.FrameStep, 1) != 0 {
 			return newDefect("the frames of audio stream %d were aligned to guessed timestamps", audio.Index)
 		}
 	}
-	if r.current.data.Matroska == nil {
+	if r.current.Data.Matroska == nil {
 		return nil
 	}
-	isLaced, err := r.current.data.Matroska.HasLacedPCM(container.NewReader(r.current.source))
+	isLaced, err := r.current.Data.Matroska.HasLacedPCM(container.NewReader(r.current.Source))
 	if isLaced {
 		return newDefect("laced PCM had clicks at segment boundaries")
 	}
@@ -41,11 +42,11 @@ func (r *review) checkAudio(context.Context) error {
 
 // checkAudioFrames leaves a large source to ReviewSegment.
 func (r *review) checkAudioFrames(ctx context.Context) error {
-	if r.current.source.Size() > maxFullReviewBytes {
+	if r.current.Source.Size() > maxFullReviewBytes {
 		return nil
 	}
-	r.current.runner = r.runner
-	for _, audio := range r.current.data.Description.Audio {
+	r.current.Runner = r.runner
+	for _, audio := range r.current.Data.Description.Audio {
 		if err := r.current.findDroppedAudio(ctx, audio, audio.Start, audio.End); err != nil {
 			return err
 		}
@@ -55,23 +56,23 @@ func (r *review) checkAudioFrames(ctx context.Context) error {
 
 // findDroppedAudio finds frames that ffmpeg has dropped. It coped with mono beside stereo, and with one displaced timestamp.
 func (r *titleReader) findDroppedAudio(ctx context.Context, audio *media.Audio, start, end time.Duration) error {
-	repair, err := r.repairAudio(ctx, media.TimeRange{Stream: &audio.Stream, Start: start, End: end})
-	for index := 1; repair != nil && index < len(repair.frames); index++ {
-		if repair.frames[index-1].IsMoved && repair.frames[index].IsMoved ||
-			repair.channels != nil && repair.channels[index] > audioframes.Stereo {
+	repair, err := r.RepairAudio(ctx, media.TimeRange{Stream: &audio.Stream, Start: start, End: end})
+	for index := 1; repair != nil && index < len(repair.Frames); index++ {
+		if repair.Frames[index-1].IsMoved && repair.Frames[index].IsMoved ||
+			repair.Channels != nil && repair.Channels[index] > audioframes.Stereo {
 			return newDefect("frames of audio stream %d with irregular timestamps or channels were dropped", audio.Index)
 		}
 	}
-	return ignoreDamage(err)
+	return reader.IgnoreDamage(err)
 }
 
 func (r *review) checkMatroskaSubtitles(context.Context) error {
-	if r.current.data.Matroska == nil {
+	if r.current.Data.Matroska == nil {
 		return nil
 	}
-	for _, stream := range r.current.data.Description.Subtitles {
+	for _, stream := range r.current.Data.Description.Subtitles {
 		check := r.checkSubtitleBlocks
-		if r.current.source.Size() > maxSubtitleReviewBytes {
+		if r.current.Source.Size() > maxSubtitleReviewBytes {
 			check = r.checkSubtitleCuePoints
 		}
 		if err := check(stream); err != nil {
@@ -82,11 +83,11 @@ func (r *review) checkMatroskaSubtitles(context.Context) error {
 }
 
 func (r *review) checkSubtitleBlocks(stream *media.Stream) error {
-	reader, origin := container.NewReader(r.current.source), r.current.data.Description.Origin
+	reader, origin := container.NewReader(r.current.Source), r.current.Data.Description.Origin
 	timeRange := media.TimeRange{
 		Stream: stream, Kind: segment.KindSubtitles, Start: origin, End: origin + r.currentManifest.Duration,
 	}
-	excerpt, err := r.current.data.Matroska.FindExcerpt(reader, r.current.loadPage, timeRange)
+	excerpt, err := r.current.Data.Matroska.FindExcerpt(reader, r.current.LoadPage, timeRange)
 	if err != nil {
 		return err
 	}
@@ -101,13 +102,13 @@ func (r *review) checkSubtitleBlocks(stream *media.Stream) error {
 }
 
 func (r *review) checkSubtitleCuePoints(stream *media.Stream) error {
-	cuePage := r.current.data.Matroska.Tracks[stream.Index].Subtitles.CuePage
+	cuePage := r.current.Data.Matroska.Tracks[stream.Index].Subtitles.CuePage
 	if stream.Codec == "webvtt" {
 		return newDefect("subtitle stream %d may have shown cue identifiers or settings as text", stream.Index)
 	} else if cuePage == nil {
 		return nil
 	}
-	page, err := r.current.loadPage(*cuePage)
+	page, err := r.current.LoadPage(*cuePage)
 	if err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (r *review) checkSubtitleCuePoints(stream *media.Stream) error {
 
 func (r *review) checkCueDurations(stream *media.Stream, cues []container.Sample) error {
 	for _, cue := range cues {
-		if duration := r.current.data.Matroska.Timescale.ConvertToDuration(cue.Duration); duration > storedSubtitleLookBehind {
+		if duration := r.current.Data.Matroska.Timescale.ConvertToDuration(cue.Duration); duration > storedSubtitleLookBehind {
 			return newDefect("a cue of subtitle stream %d lasts %s, and its end was missing", stream.Index, duration)
 		}
 	}

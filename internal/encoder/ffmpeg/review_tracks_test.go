@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -99,7 +100,7 @@ func TestReviewFindsWrongStreamBounds(t *testing.T) {
 	} {
 		title := probeTitle(t, testCase.data)
 		title.Manifest.RevisionLag = segment.ProbeRevision - firstRepairingRevision
-		title.editTitleData(t, func(data *titleData) { testCase.editStream(&data.Description.Audio[0].Stream) })
+		title.editTitleData(t, func(data *reader.TitleData) { testCase.editStream(&data.Description.Audio[0].Stream) })
 		_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
 		require.ErrorIs(t, err, segment.ErrSuperseded)
 		require.ErrorContains(t, err, cause)
@@ -119,7 +120,7 @@ func TestReviewKeepsTitlesThatResembleWrongOnes(t *testing.T) {
 	} {
 		title := probeTitle(t, data)
 		title.Manifest.RevisionLag = segment.ProbeRevision - firstRepairingRevision
-		title.editTitleData(t, func(data *titleData) {
+		title.editTitleData(t, func(data *reader.TitleData) {
 			for _, stream := range data.Description.ListMediaStreams() {
 				stream.IsCut, stream.HasUnreliableSeeks = false, false
 			}

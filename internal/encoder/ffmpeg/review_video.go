@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -19,12 +20,12 @@ import (
 const maxChecksumBytes = 64 << 10
 
 func (r *review) compareVideo(context.Context) error {
-	switch video := r.current.data.Description.Video; {
+	switch video := r.current.Data.Description.Video; {
 	case video == nil:
 		return nil
 	case video.Crop != media.Crop{} || video.FieldOrder != "":
 		return newDefect("the container's crop or field order was ignored")
-	case video.HasUnorderedTimestamps || r.current.data.Matroska != nil && r.current.data.Matroska.HasVFWPresentationTimes:
+	case video.HasUnorderedTimestamps || r.current.Data.Matroska != nil && r.current.Data.Matroska.HasVFWPresentationTimes:
 		return newDefect("frames were timed in decoding order")
 	case video.UntimedFrameCount > 0:
 		return newDefect("the times of frames without a timestamp were inferred wrongly")
@@ -38,11 +39,11 @@ func (r *review) compareVideo(context.Context) error {
 }
 
 func (r *review) checkDecoderSettings(context.Context) error {
-	switch video := r.current.data.Description.Video; {
+	switch video := r.current.Data.Description.Video; {
 	case video != nil && (len(video.InheritedSets) > 0 || video.HasUnindexedInheritedSets):
 		return newDefect("parameter sets that later GOPs inherit were ignored after a seek")
-	case video != nil && r.current.data.Description.Format == "mxf" &&
-		3*video.SourceFrameDuration < 2*r.stored.data.Description.Video.SourceFrameDuration:
+	case video != nil && r.current.Data.Description.Format == "mxf" &&
+		3*video.SourceFrameDuration < 2*r.stored.Data.Description.Video.SourceFrameDuration:
 		return newDefect("frames were timed at a fraction of the edit rate")
 	default:
 		return nil
@@ -54,7 +55,7 @@ func (r *review) checkDecoderSettings(context.Context) error {
 func (r *review) checkFirstGOP(video *media.Video) error {
 	for index := uint32(1); index < r.currentManifest.SegmentCount(); index++ {
 		frameNumber := video.FrameRate.FirstFrame(index)
-		if index > 1 || !r.current.data.Description.IsMPEG() {
+		if index > 1 || !r.current.Data.Description.IsMPEG() {
 			excerpt, timeRange, err := r.findExcerpt(frameNumber, frameNumber)
 			if excerpt == nil || excerpt.MayStartLate(timeRange) {
 				return err
@@ -70,7 +71,7 @@ func (r *review) checkFirstGOP(video *media.Video) error {
 
 // findExcerpt returns the packets of the output frames from first up to and including last, or nil if none is indexed.
 func (r *review) findExcerpt(first, last int64) (*container.Excerpt, media.TimeRange, error) {
-	description, index := r.current.data.Description, r.current.data.getIndex()
+	description, index := r.current.Data.Description, r.current.Data.GetIndex()
 	video := description.Video
 	origin := description.Origin + video.SourceFrameDuration/2
 	timeRange := media.TimeRange{
@@ -81,7 +82,7 @@ func (r *review) findExcerpt(first, last int64) (*container.Excerpt, media.TimeR
 	if !index.HasStream(video.Index) {
 		return nil, timeRange, nil
 	}
-	excerpt, err := index.FindExcerpt(container.NewReader(r.current.source), r.current.loadPage, timeRange)
+	excerpt, err := index.FindExcerpt(container.NewReader(r.current.Source), r.current.LoadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {
 		return nil, timeRange, classifyReviewError(err)
 	}
@@ -92,30 +93,31 @@ func (r *review) findExcerpt(first, last int64) (*container.Excerpt, media.TimeR
 func classifyReviewError(err error) error {
 	if errors.Is(err, container.ErrOverwritten) {
 		return newDefect("%v", err)
-	} else if isDamage(err) {
+	} else if reader.IsDamage(err) {
 		return nil
 	}
 	return err
 }
 
 func (r *review) findLastFrame() int64 {
-	return r.current.data.Description.Video.FrameRate.FindFrameFrom(r.currentManifest.Duration) - 1
+	return r.current.Data.Description.Video.FrameRate.FindFrameFrom(r.currentManifest.Duration) - 1
 }
 
 // checkLastGOPs finds segments that lost frames as media.Video.ComputeRecoveryDuration describes.
 func (r *review) checkLastGOPs(ctx context.Context) error {
 	const checkedSegmentCount = 3
-	video, reader, count := r.current.data.Description.Video, container.NewReader(r.current.source), r.currentManifest.SegmentCount()
+	video, packets := r.current.Data.Description.Video, container.NewReader(r.current.Source)
+	count := r.currentManifest.SegmentCount()
 	for index := count - min(count-1, checkedSegmentCount); index < count && video != nil && video.Codec == "h264"; index++ {
 		excerpt, timeRange, err := r.findExcerpt(video.FrameRate.FirstFrame(index), video.FrameRate.FirstFrame(index+1)-1)
 		if excerpt == nil {
 			return err
 		}
 		if time.Duration(len(excerpt.Samples))*video.SourceFrameDuration > video.ComputeRecoveryDuration() ||
-			startsWithIDR(reader, excerpt, video.NALLengthSize) {
+			reader.StartsWithIDR(packets, excerpt, video.NALLengthSize) {
 			continue
 		}
-		command := input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket).Command
+		command := input.NewExcerptInput(excerpt, packets, timeRange, reader.KeepEveryPacket).Command
 		command.Arguments = slices.Concat(
 			[]string{"-threads", "1"}, command.Arguments, []string{"-fps_mode", "passthrough", "-f", "framecrc", "-"})
 		checksums, err := r.runner.ReadOutput(ctx, command, maxChecksumBytes)
@@ -134,12 +136,12 @@ func (r *review) checkLastGOPs(ctx context.Context) error {
 // checkHEVCSeeks finds titles in which a seek can have had the effect that mpeg.HEVCKeyframe describes.
 func (r *review) checkHEVCSeeks(context.Context) error {
 	const minFrameCount = 128 // The effect needs a wraparound of the picture order count.
-	description := r.current.data.Description
+	description := r.current.Data.Description
 	if !mpeg.HasHEVCVideo(description) || r.currentManifest.Duration < minFrameCount*description.Video.SourceFrameDuration {
 		return nil
 	}
 	video := &description.Video.Stream
-	keyframe, err := r.current.data.FindHEVCKeyframe(r.current.source, media.TimeRange{
+	keyframe, err := r.current.Data.FindHEVCKeyframe(r.current.Source, media.TimeRange{
 		Stream: video, Start: video.End, End: video.End,
 	})
 	if keyframe != nil && keyframe.IsOpenGOP {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -102,7 +103,7 @@ func TestSeeksInADTSWithInnerTags(t *testing.T) {
 			}
 		}
 		require.Empty(t, title.warnings.String())
-		title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].HasUnreliableSeeks = false })
+		title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[0].HasUnreliableSeeks = false })
 		require.ErrorContains(t, title.reviewProbeOfRevision2(t), "seeks in stream")
 	}
 }
@@ -146,14 +147,14 @@ func TestTrueHDInATransportStreamPlays(t *testing.T) {
 	title.expectDamageWithFFmpeg7(t, err)
 	require.Less(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 2))), float32(0.01))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))[:4096]), float32(0.05))
-	title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].ProgramID = 0 })
+	title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[0].ProgramID = 0 })
 	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "other streams")
 }
 
 func TestReviewKeepsTrueHDWithoutASubstream(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateFile(t, "ts", "-f lavfi -i sine=d=4:r=48000 -ac 2 -c:a truehd -strict -2"))
-	title.editTitleData(t, func(data *titleData) { data.Description.Audio[0].ProgramID = 0 })
+	title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[0].ProgramID = 0 })
 	require.NoError(t, title.reviewProbeOfRevision2(t))
 }
 

@@ -51,7 +51,7 @@ func (p *titleProbe) addSidecar(sidecar source.Sidecar) (track segment.TrackInfo
 }
 
 func (r *titleReader) readSidecarCues(sidecarIndex int) (cues []subtitles.Cue, err error) {
-	page, err := r.loadPage(r.data.SidecarPages[sidecarIndex])
+	page, err := r.LoadPage(r.Data.SidecarPages[sidecarIndex])
 	if err == nil {
 		err = json.Unmarshal(page, &cues)
 	}

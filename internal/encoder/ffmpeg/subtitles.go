@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -23,7 +24,7 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 	streams := description.Subtitles
 	description.Subtitles = nil
 	for _, stream := range streams {
-		if !subtitles.IsSupportedCodec(stream.Codec) || p.data.Passages == nil && !p.data.getIndex().HasStream(stream.Index) {
+		if !subtitles.IsSupportedCodec(stream.Codec) || p.data.Passages == nil && !p.data.GetIndex().HasStream(stream.Index) {
 			description.Warnings = append(description.Warnings, probe.FormatSubtitleWarning(stream.Index, stream.Codec))
 			continue
 		}
@@ -58,13 +59,13 @@ func (r *titleReader) encodeSubtitles(ctx context.Context, job *transcode.Job) e
 
 // readCues returns at least the cues that overlap the segments of job, in media time.
 func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subtitles.Cue, error) {
-	streams, ordinal := r.data.Description.Subtitles, job.Track.Ordinal()
+	streams, ordinal := r.Data.Description.Subtitles, job.Track.Ordinal()
 	if ordinal >= len(streams) {
 		return r.readSidecarCues(ordinal - len(streams))
-	} else if r.data.Passages != nil {
+	} else if r.Data.Passages != nil {
 		return r.readJoinedCues(ctx, job)
 	}
-	origin := r.data.Description.Origin
+	origin := r.Data.Description.Origin
 	timeRange := media.TimeRange{
 		Stream: streams[ordinal], Kind: segment.KindSubtitles,
 		Start: origin + segment.GetStart(job.Segments.Start), End: origin + segment.GetStart(job.Segments.End),
@@ -80,20 +81,20 @@ const encodingSampleMargin = time.Minute
 
 // readEncodingSample returns the intact packets within encodingSampleMargin of timeRange, as lines.
 func (r *titleReader) readEncodingSample(timeRange media.TimeRange) (lines []byte, _ error) {
-	reader := container.NewReader(r.source)
+	packets := container.NewReader(r.Source)
 	timeRange.Start, timeRange.End = timeRange.Start-encodingSampleMargin, timeRange.End+encodingSampleMargin
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
+	excerpt, err := r.Data.GetIndex().FindExcerpt(packets, r.LoadPage, timeRange)
 	for index := 0; err == nil && index < len(excerpt.Samples); index++ {
 		var packet []byte
-		packet, err = excerpt.ReadPayload(reader, excerpt.Samples[index])
-		lines, err = append(append(lines, packet...), '\n'), ignoreDamage(err)
+		packet, err = excerpt.ReadPayload(packets, excerpt.Samples[index])
+		lines, err = append(append(lines, packet...), '\n'), reader.IgnoreDamage(err)
 	}
 	return lines, err
 }
 
 func (r *titleReader) decodeTextPackets(timeRange media.TimeRange, language string) (cues []subtitles.Cue, err error) {
-	reader, origin := container.NewReader(r.source), r.data.Description.Origin
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
+	reader, origin := container.NewReader(r.Source), r.Data.Description.Origin
+	excerpt, err := r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}

@@ -7,19 +7,22 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/source"
 )
 
-func (d *titleData) awaitsLongCues() bool { return d.Matroska != nil && d.Matroska.AwaitsLongCues() }
+func awaitsLongCues(d *reader.TitleData) bool {
+	return d.Matroska != nil && d.Matroska.AwaitsLongCues()
+}
 
 // findLongCues lists the Matroska subtitles without cue points that a seek would miss. It leaves a large source to an audit.
 func (p *titleProbe) findLongCues() error {
-	if !p.data.awaitsLongCues() {
+	if !awaitsLongCues(&p.data) {
 		return nil
 	} else if p.readsEveryPacket || p.source.Size() <= matroska.MaxProbedCueBytes {
-		return ignoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), ignoreProgress))
+		return reader.IgnoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), ignoreProgress))
 	}
 	p.data.Description.Warnings = append(p.data.Description.Warnings, "a subtitle stream has no cue points, so a seek "+
 		"into a long subtitle can miss it until the whole source was read in the background: remux the source")
@@ -27,13 +30,13 @@ func (p *titleProbe) findLongCues() error {
 }
 
 // auditLongCues fails with encoder.ErrNeedsFullProbe if a seek would miss a subtitle. It follows the audit of the video.
-func auditLongCues(ctx context.Context, job encoder.Job, data titleData, reportProgress func(time.Duration) error) error {
+func auditLongCues(ctx context.Context, job encoder.Job, data reader.TitleData, reportProgress func(time.Duration) error) error {
 	for _, current := range data.Passages {
-		if err := auditLongCues(ctx, current.buildJob(job), current.Data, reportProgress); err != nil {
+		if err := auditLongCues(ctx, current.BuildJob(job), current.Data, reportProgress); err != nil {
 			return err
 		}
 	}
-	if !data.awaitsLongCues() {
+	if !awaitsLongCues(&data) {
 		return nil
 	}
 	reader := container.NewReader(source.NewReader(ctx, job.File))
@@ -53,7 +56,7 @@ func auditLongCues(ctx context.Context, job encoder.Job, data titleData, reportP
 }
 
 func (r *review) checkLongCues(context.Context) error {
-	if index := r.current.data.Matroska; index != nil && index.CountLongCues() > 0 {
+	if index := r.current.Data.Matroska; index != nil && index.CountLongCues() > 0 {
 		return newDefect("a long subtitle without a cue point was missing after a seek")
 	}
 	return nil

@@ -1,82 +1,23 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
-	"io"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/container/matroska"
-	"github.com/dimora/playhead/internal/media/container/mp4"
-	"github.com/dimora/playhead/internal/media/container/mpeg"
-	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source"
 )
-
-// titleDataFormat is the version of titleData and of the index pages.
-const titleDataFormat = 2
-
-// readAheadBytes keeps one core supplied with the packets of an MP4 file. A scan of another container needs more.
-const readAheadBytes = 1 << 20
-
-// titleData is stored as Manifest.EncoderData.
-type titleData struct {
-	Format      int
-	Description *media.Description
-	// At most one of MP4, Matroska and Layout is set.
-	MP4      mp4.Index       `json:",omitempty"`
-	Matroska *matroska.Index `json:",omitempty"`
-	mpeg.Layout
-	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
-	EditedVideo *mp4.EditedVideo `json:",omitempty"`
-	// IsRetimed is the result of mp4.Tables.IsRetimed.
-	IsRetimed bool `json:",omitempty"`
-	// HasAllJumps means that Layout is that of a full probe.
-	HasAllJumps bool `json:",omitempty"`
-	// SampledStreamIDs holds the MPEG streams of which the probe has read a packet, played or not. Earlier releases omit it.
-	SampledStreamIDs []int64 `json:",omitempty"`
-	// Program is set for a transport stream whose program maps were only sampled.
-	Program *mpeg.Program `json:",omitempty"`
-	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
-	Passages []passage `json:",omitempty"`
-	// Patches corrects an MP4, AVI or Ogg file for ffmpeg.
-	Patches []mp4.Patch `json:",omitempty"`
-	// Remux is nil unless the title has copied tracks.
-	Remux *remux.Plan `json:",omitempty"`
-	// SidecarPages holds the page number of each sidecar's cues.
-	SidecarPages []uint32 `json:",omitempty"`
-	// DistantCaptions is keyed by stream index. Only a full probe sets it.
-	DistantCaptions map[int]distantCaptions `json:",omitempty"`
-	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
-	UnreadRanges []source.Range `json:",omitempty"`
-	// Suffix is set if Passages omits such a range.
-	Suffix *unreadableSuffix `json:",omitempty"`
-}
-
-// getIndex returns an index that has no stream if the container is not indexed.
-func (d *titleData) getIndex() container.Index {
-	if d.Matroska != nil {
-		return d.Matroska
-	}
-	return d.MP4
-}
-
-func decodeTitleData(manifest *segment.Manifest) (data titleData, _ error) {
-	if err := json.Unmarshal(manifest.EncoderData, &data); err != nil || data.Format != titleDataFormat {
-		return data, errTitleDataFormat
-	}
-	return data, nil
-}
 
 // ListIndexPages implements encoder.PageLister.
 func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
-	data, err := decodeTitleData(job.Manifest)
+	data, err := reader.DecodeTitleData(job.Manifest)
 	if err != nil || job.Manifest.FindTrack(job.Track) == nil || job.Track.Kind() == segment.KindSubtitles {
 		return nil
 	}
@@ -84,37 +25,22 @@ func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
 	if job.Track.Kind() == segment.KindAudio {
 		stream = &data.Description.ListAudioTracks()[job.Track.ToEncoded().Ordinal()][0].Stream
 	}
-	if !data.getIndex().HasStream(stream.Index) {
+	if !data.GetIndex().HasStream(stream.Index) {
 		return nil
 	}
 	start := job.Manifest.GetTimeline(job.Manifest.FindTrack(job.Track)).GetStart(job.Segments.Start)
-	return data.getIndex().ListPages(stream.Index, data.Description.Origin+start)
+	return data.GetIndex().ListPages(stream.Index, data.Description.Origin+start)
 }
 
-// titleReader reads the source of one job.
+// titleReader reads the source of one job, and makes its seeks wait for the audits that they need.
 type titleReader struct {
-	data   titleData
-	source *io.SectionReader
-	// outliers is the filter in source, if that is an MPEG stream.
-	outliers *mpeg.OutlierFilter
-	// openSource returns another reader of an indexed source, with its own read plan.
-	openSource func() *io.SectionReader
-	loadPage   container.PageLoader
-	logger     *slog.Logger
-	// runner is set by adaptToRunner.
-	runner *process.Runner
-	// freezesAspectRatio means that ffmpeg gives every frame the pixel aspect ratio that its stream analysis has found.
-	freezesAspectRatio bool
-	// hasDecoderFailed is set by retryWithInheritedSets.
+	*reader.Reader
+	// hasDecoderFailed is set by RetryWithInheritedSets.
 	hasDecoderFailed bool
 	// startsWithoutHEVCSets means that the first keyframe of the latest HEVC excerpt has no parameter sets of its own.
 	startsWithoutHEVCSets bool
-	// hasAudioDecoderFailed is set by encodeAudio.
-	hasAudioDecoderFailed bool
 	// visitPacket, if set, is called concurrently with the bytes that summarizeSamples reads.
 	visitPacket func(payload []byte)
-	// flvFile is the file of source, if that is FLV.
-	flvFile *unreadRecorder
 	// audit is encoder.Job.Audit.
 	audit encoder.AuditControl
 	// hold is nil in a probe.
@@ -124,48 +50,31 @@ type titleReader struct {
 }
 
 func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
-	data, err := decodeTitleData(job.Manifest)
+	data, err := reader.DecodeTitleData(job.Manifest)
 	if err != nil {
 		return nil, err
 	}
 	return newTitleReader(ctx, job, data, logger), nil
 }
 
-func newTitleReader(ctx context.Context, job encoder.Job, data titleData, logger *slog.Logger) *titleReader {
-	if len(data.MP4) > 0 {
-		ctx = source.LimitReadAhead(ctx, readAheadBytes*int64(max(job.Threads, 2)))
-	}
-	hold := newSeekHold(ctx, job)
-	var flvFile *unreadRecorder
-	if data.Description.Format == media.FormatFLV {
-		flvFile = &unreadRecorder{File: job.File}
-		job.File = flvFile
-	}
-	program := mpeg.WatchProgram(mp4.ApplyPatches(source.NewReader(ctx, job.File), data.Patches), data.Program)
-	program = mpeg.SelectStreams(program, data.Description.ProgramStreamIDs)
-	var outliers *mpeg.OutlierFilter
-	if data.Description.IsMPEG() {
-		outliers = mpeg.NewOutlierFilter(program, data.Description)
-		if program = mpeg.ApplySpans(outliers.OpenView(), data.Spans); !data.HasAllJumps && data.Passages == nil {
-			program = mpeg.WatchJumps(program, data.Description, data.SampledStreamIDs)
-		}
-	}
-	return &titleReader{
-		data: data, outliers: outliers, hold: hold, audit: job.Audit, flvFile: flvFile,
-		source:     hold.watchKeyframes(program, data.Description),
-		openSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
-		loadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
-		logger:     logger.With("title", job.Title.ID, "track", job.Track),
-	}
+func newTitleReader(ctx context.Context, job encoder.Job, data reader.TitleData, logger *slog.Logger) *titleReader {
+	r := &titleReader{Reader: reader.Open(ctx, job, data, logger), hold: newSeekHold(ctx, job), audit: job.Audit}
+	r.Source, r.Repairer = r.hold.watchKeyframes(r.Source, data.Description), r
+	return r
 }
 
-// adaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
-func (r *titleReader) adaptToRunner(runner *process.Runner) {
-	r.runner = runner
-	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.data.Description.Format == media.FormatMPEGVideo {
-		video := r.data.Description.Video // A seek would restart the timestamps at 0.
-		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)
+// tryInputs implements transcode.Job.TryInputs.
+func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error {
+	if timeRange.Kind != segment.KindVideo {
+		return r.TryInputs(ctx, timeRange, attempt)
+	} else if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
+		return err
 	}
+	err := r.TryInputs(ctx, timeRange, attempt)
+	if errors.Is(err, transcode.ErrDamagedFrame) && r.startsWithoutHEVCSets {
+		return cmp.Or(r.auditAfterDecodingError(), err)
+	}
+	return err
 }
 
 // finishSeekCheck returns the result of the latest startSeekCheck, if there was one, after seekHold.holdOutput.

@@ -1,4 +1,4 @@
-package ffmpeg
+package reader
 
 import (
 	"context"
@@ -15,34 +15,37 @@ import (
 // flvConfigurationBytes bounds the distance of a stream's codec configuration from Stream.StartOffset.
 const flvConfigurationBytes = 4 << 20
 
+// maxFLVGapCount bounds the missing chunks after which one job resumes.
+const maxFLVGapCount = 16
+
 // tryAfterFLVGaps repeats attempt with the tags after each missing chunk, because ffmpeg reads FLV without an index from
 // its start. It returns damageErr, the failure of the other inputs, if timeRange needs a tag of such a chunk.
-func (r *titleReader) tryAfterFLVGaps(
+func (r *Reader) tryAfterFLVGaps(
 	ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error, damageErr error,
 ) error {
 	isVideo := timeRange.Kind == segment.KindVideo
-	if r.flvFile == nil || timeRange.Stream.HasUnreliableSeeks || isVideo && dependsOnEarlierGOPs(r.data.Description.Video) {
+	if r.flvFile == nil || timeRange.Stream.HasUnreliableSeeks || isVideo && DependsOnEarlierGOPs(r.Data.Description.Video) {
 		return damageErr
 	}
 	file, prefixBytes, offset := r.flvFile.File, timeRange.Stream.StartOffset+flvConfigurationBytes, int64(0)
-	for unread, count := r.flvFile.selectRanges(), 0; len(unread) > 0 && count < maxResumeProbeCount; count++ {
-		gap, err := findGap(ctx, file, offset, unread[0])
+	for unread, count := r.flvFile.SelectRanges(), 0; len(unread) > 0 && count < maxFLVGapCount; count++ {
+		gap, err := FindGap(ctx, file, offset, unread[0])
 		if err != nil {
 			return err
 		}
-		recorder := &unreadRecorder{File: file}
+		recorder := &UnreadRecorder{File: file}
 		prefixBytes, offset = min(prefixBytes, gap.Start), gap.End
 		err = r.tryFLVResumption(ctx, recorder, prefixBytes, offset, timeRange, attempt)
-		if !isDamage(err) {
+		if !IsDamage(err) {
 			return err
 		}
-		unread = recorder.selectRanges()
+		unread = recorder.SelectRanges()
 	}
 	return damageErr
 }
 
 // tryFLVResumption calls attempt with the codec configurations in the first prefixBytes of file, and the tags after offset.
-func (r *titleReader) tryFLVResumption(
+func (r *Reader) tryFLVResumption(
 	ctx context.Context, file source.File, prefixBytes, offset int64, timeRange media.TimeRange, attempt func(input.Input) error,
 ) error {
 	content := source.NewReader(ctx, file)
@@ -51,11 +54,17 @@ func (r *titleReader) tryFLVResumption(
 	if err != nil {
 		return err
 	}
-	resumed := source.NewReader(ctx, &passageFile{File: file, ranges: resumption.Ranges})
-	for _, in := range input.ListResumedFLVInputs(resumed, r.data.Description, timeRange) {
-		if err = r.attemptInput(in, timeRange, attempt); !isDecodingFailure(err) {
+	resumed := source.NewReader(ctx, &PassageFile{File: file, Ranges: resumption.Ranges})
+	for _, in := range input.ListResumedFLVInputs(resumed, r.Data.Description, timeRange) {
+		if err = r.attemptInput(in, timeRange, attempt); !IsDecodingFailure(err) {
 			break
 		}
 	}
 	return err
+}
+
+// DependsOnEarlierGOPs reports whether the timestamps or the decoder state at a keyframe of video need the packets before it.
+func DependsOnEarlierGOPs(video *media.Video) bool {
+	return video.UntimedFrameCount > 0 || video.HasUnorderedTimestamps || video.HasUnknownKeyframes ||
+		video.HasUnindexedInheritedSets || len(video.InheritedSets) > 0 || video.OrientationSource == media.OrientationFromMessage
 }

@@ -1,4 +1,4 @@
-package ffmpeg
+package reader
 
 import (
 	"cmp"
@@ -20,47 +20,37 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// tryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
-func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) (err error) {
-	if timeRange.Kind == segment.KindVideo {
-		if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
-			return err
-		}
-		defer func() {
-			if errors.Is(err, transcode.ErrDamagedFrame) && r.startsWithoutHEVCSets {
-				err = cmp.Or(r.auditAfterDecodingError(), err)
-			}
-		}()
-	}
-	repaired, err := r.repairAudio(ctx, timeRange)
+// TryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
+func (r *Reader) TryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error {
+	repaired, err := r.RepairAudio(ctx, timeRange)
 	if err != nil {
 		return err // The other inputs would replace the frames that need a repair with silence.
 	} else if repaired != nil {
 		in, _ := repaired.buildInput()
-		if err = attempt(in); !isDecodingFailure(err) {
+		if err = attempt(in); !IsDecodingFailure(err) {
 			return err
 		}
 	}
 	if buildInput := r.selectDemultiplexer(timeRange); buildInput != nil {
-		err = r.retryWithInheritedSets(func() error {
+		err = r.Repairer.RetryWithInheritedSets(func() error {
 			in, err := buildInput(timeRange)
 			if err != nil {
 				return err
 			}
 			return r.attemptInput(in, timeRange, attempt)
 		})
-		if !isDecodingFailure(err) {
+		if !IsDecodingFailure(err) {
 			return err
 		}
-		r.logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
+		r.Logger.WarnContext(ctx, "indexed packets did not yield the segment", "error", err)
 	}
 	for _, in := range r.listSeekingInputs(timeRange) {
-		if err = r.attemptInput(in, timeRange, attempt); problem.GetCode(err) == problem.SourceDamaged && !isDecodingFailure(err) {
+		if err = r.attemptInput(in, timeRange, attempt); problem.GetCode(err) == problem.SourceDamaged && !IsDecodingFailure(err) {
 			return r.tryAfterFLVGaps(ctx, timeRange, attempt, err)
-		} else if !isDecodingFailure(err) {
+		} else if !IsDecodingFailure(err) {
 			return err
 		}
-		r.logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
+		r.Logger.DebugContext(ctx, "seek did not yield the segment", "error", err)
 	}
 	return err
 }
@@ -73,7 +63,7 @@ var matrixRemovers = map[string]string{
 }
 
 // attemptInput repeats attempt if ffmpeg 7 or later has rejected the reserved matrix 3, which it does before any filter.
-func (r *titleReader) attemptInput(in input.Input, timeRange media.TimeRange, attempt func(input.Input) error) error {
+func (r *Reader) attemptInput(in input.Input, timeRange media.TimeRange, attempt func(input.Input) error) error {
 	in = r.addDecoderOptions(in, timeRange)
 	err := attempt(in)
 	if exit, hasExited := errors.AsType[*process.ExitError](err); !hasExited || !strings.Contains(exit.Log, "Invalid color space") {
@@ -85,50 +75,50 @@ func (r *titleReader) attemptInput(in input.Input, timeRange media.TimeRange, at
 }
 
 // selectDemultiplexer returns nil if only ffmpeg can find the packets of timeRange.
-func (r *titleReader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
-	switch description, video, isVideo := r.data.Description, r.data.Description.Video, timeRange.Kind == segment.KindVideo; {
+func (r *Reader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
+	switch description, video, isVideo := r.Data.Description, r.Data.Description.Video, timeRange.Kind == segment.KindVideo; {
 	case description.Format == "aac" && timeRange.Stream.HasUnreliableSeeks:
 		return func(timeRange media.TimeRange) (input.Input, error) {
-			return input.BuildADTSInput(r.source, description, timeRange)
+			return input.BuildADTSInput(r.Source, description, timeRange)
 		}
 	case timeRange.Stream.HasUnreliableSeeks,
 		isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes),
 		isVideo && video.HasUnindexedInheritedSets:
 		return nil
-	case r.data.getIndex().HasStream(timeRange.Stream.Index):
-		return r.buildIndexedInput
+	case r.Data.GetIndex().HasStream(timeRange.Stream.Index):
+		return r.BuildIndexedInput
 	case isVideo && mpeg.CanDemultiplexVideo(description):
 		return r.buildProgramStreamInput
 	case isVideo && mpeg.HasHEVCVideo(description):
 		return func(timeRange media.TimeRange) (input.Input, error) {
-			return input.BuildHEVCInput(r.data.Layout, r.source, description, timeRange)
+			return input.BuildHEVCInput(r.Data.Layout, r.Source, description, timeRange)
 		}
 	case description.Format == media.FormatMPEGPS && timeRange.Stream.Codec == media.CodecDVDLPCM:
 		return func(timeRange media.TimeRange) (input.Input, error) {
-			return input.BuildLPCMInput(container.NewReader(r.source), timeRange)
+			return input.BuildLPCMInput(container.NewReader(r.Source), timeRange)
 		}
 	default:
 		return nil
 	}
 }
 
-func (r *titleReader) listSeekingInputs(timeRange media.TimeRange) []input.Input {
-	if r.data.Description.IsMPEG() {
-		return input.ListSectionInputs(r.data.Layout, r.source, r.data.Description, timeRange)
+func (r *Reader) listSeekingInputs(timeRange media.TimeRange) []input.Input {
+	if r.Data.Description.IsMPEG() {
+		return input.ListSectionInputs(r.Data.Layout, r.Source, r.Data.Description, timeRange)
 	}
-	return input.ListSeekingInputs(r.source, 0, r.data.Description, timeRange)
+	return input.ListSeekingInputs(r.Source, 0, r.Data.Description, timeRange)
 }
 
 // addDecoderOptions adds the input options that unusual video needs.
-func (r *titleReader) addDecoderOptions(in input.Input, timeRange media.TimeRange) input.Input {
+func (r *Reader) addDecoderOptions(in input.Input, timeRange media.TimeRange) input.Input {
 	if timeRange.Kind != segment.KindVideo {
 		return in
 	}
 	var options []string
-	video := r.data.Description.Video
-	if in.PacketFormat = container.InferPacketFormat(r.data.Description); video.HasUnorderedTimestamps {
+	video := r.Data.Description.Video
+	if in.PacketFormat = container.InferPacketFormat(r.Data.Description); video.HasUnorderedTimestamps {
 		options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
-	} else if r.freezesAspectRatio && r.data.Description.IsMPEG() && in.Command.Source != nil && isBroadcastCodec(video.Codec) {
+	} else if r.freezesAspectRatio && r.Data.Description.IsMPEG() && in.Command.Source != nil && isBroadcastCodec(video.Codec) {
 		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
 		options = append(options, "-codec_whitelist", "none", "-codec_whitelist:v", video.Codec, "-strict", "1")
 	}
@@ -148,23 +138,23 @@ func isBroadcastCodec(codec string) bool {
 	return codec == "mpeg2video" || codec == "h264" || codec == "hevc"
 }
 
-func (r *titleReader) buildProgramStreamInput(timeRange media.TimeRange) (input.Input, error) {
-	detector := &mpeg.ZeroRunDetector{Source: r.source}
-	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.source.Size()), r.data.Description, timeRange)
+func (r *Reader) buildProgramStreamInput(timeRange media.TimeRange) (input.Input, error) {
+	detector := &mpeg.ZeroRunDetector{Source: r.Source}
+	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.Source.Size()), r.Data.Description, timeRange)
 	if err != nil {
 		return input.Input{}, err
 	}
-	in := input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket)
+	in := input.NewExcerptInput(excerpt, reader, timeRange, KeepEveryPacket)
 	in.MayLosePackets = !detector.HasZeroRun // Zeros are padding only if every frame decodes.
 	return in, nil
 }
 
-func keepEveryPacket([]byte) (isDisposable bool) { return false }
+func KeepEveryPacket([]byte) (isDisposable bool) { return false }
 
-func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input, error) {
-	reader, video, isVideo := container.NewReader(r.source), r.data.Description.Video, timeRange.Kind == segment.KindVideo
-	excerpt, err := r.data.getIndex().FindExcerpt(reader, r.loadPage, timeRange)
-	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !startsWithIDR(reader, excerpt, video.NALLengthSize)
+func (r *Reader) BuildIndexedInput(timeRange media.TimeRange) (input.Input, error) {
+	reader, video, isVideo := container.NewReader(r.Source), r.Data.Description.Video, timeRange.Kind == segment.KindVideo
+	excerpt, err := r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, timeRange)
+	isOpenGOP := err == nil && isVideo && video.Codec == "h264" && !StartsWithIDR(reader, excerpt, video.NALLengthSize)
 	if isOpenGOP {
 		timeRange.SamplingTimes = nil
 		excerpt, err = r.extendOpenGOP(reader, excerpt, &timeRange)
@@ -176,9 +166,9 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 		return input.NewEmptyAudioInput(), nil
 	}
 	if !isVideo {
-		return input.NewExcerptInput(excerpt, reader, timeRange, keepEveryPacket), nil
+		return input.NewExcerptInput(excerpt, reader, timeRange, KeepEveryPacket), nil
 	}
-	inheritsSets, err := r.addPacketRepair(reader, excerpt)
+	inheritsSets, err := r.Repairer.AddPacketRepair(reader, excerpt)
 	if err != nil {
 		return input.Input{}, err
 	}
@@ -187,31 +177,31 @@ func (r *titleReader) buildIndexedInput(timeRange media.TimeRange) (input.Input,
 
 // extendOpenGOP returns an excerpt with at least media.RecoveryPacketCount packets, or one that starts with an IDR picture.
 // A short timeRange grows forwards, or backwards at the end of the stream, and every packet is then decoded.
-func (r *titleReader) extendOpenGOP(
+func (r *Reader) extendOpenGOP(
 	reader *container.Reader, excerpt *container.Excerpt, timeRange *media.TimeRange,
 ) (_ *container.Excerpt, err error) {
-	video := r.data.Description.Video
+	video := r.Data.Description.Video
 	start, duration := excerpt.Timescale.ConvertToDuration(excerpt.Samples[0].PTS+1), video.ComputeRecoveryDuration()
 	if start+4*duration <= min(timeRange.End, video.End) && len(excerpt.Samples) >= 4*media.RecoveryPacketCount {
 		return excerpt, nil
 	}
 	for ; ; duration *= 2 { // Frames can last longer than the nominal duration.
 		timeRange.Start, timeRange.End = min(start, video.End-duration), max(timeRange.End, start+duration)
-		excerpt, err = r.data.getIndex().FindExcerpt(reader, r.loadPage, *timeRange)
+		excerpt, err = r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, *timeRange)
 		coversVideo := timeRange.Start <= video.Start && timeRange.End >= video.End
 		if err != nil || len(excerpt.Samples) >= media.RecoveryPacketCount || coversVideo ||
-			startsWithIDR(reader, excerpt, video.NALLengthSize) {
+			StartsWithIDR(reader, excerpt, video.NALLengthSize) {
 			return excerpt, err
 		}
 	}
 }
 
 // buildVideoInput omits the frames that are neither shown nor referred to.
-func (r *titleReader) buildVideoInput(
+func (r *Reader) buildVideoInput(
 	reader *container.Reader, excerpt *container.Excerpt, timeRange media.TimeRange, inheritsSets bool,
 ) input.Input {
-	video := r.data.Description.Video
-	configuration, err := r.data.getIndex().ReadCodecConfiguration(r.loadPage, video.Index)
+	video := r.Data.Description.Video
+	configuration, err := r.Data.GetIndex().ReadCodecConfiguration(r.LoadPage, video.Index)
 	isConstant := err == nil && !inheritsSets && !video.HasLaterSize &&
 		hasConstantFormat(reader, excerpt, video.Codec, configuration)
 	isDisposable := func(payload []byte) bool {
@@ -221,7 +211,7 @@ func (r *titleReader) buildVideoInput(
 	if omitsHEVCPictures {
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
-	format := container.InferPacketFormat(r.data.Description)
+	format := container.InferPacketFormat(r.Data.Description)
 	in := input.NewExcerptInput(excerpt, reader, timeRange, func(payload []byte) bool {
 		return isDisposable(payload) && !format.HasOrientationMessage(payload)
 	})
@@ -237,8 +227,8 @@ func (r *titleReader) buildVideoInput(
 	return in
 }
 
-// startsWithIDR is true if in doubt.
-func startsWithIDR(reader *container.Reader, excerpt *container.Excerpt, lengthSize int) bool {
+// StartsWithIDR is true if in doubt.
+func StartsWithIDR(reader *container.Reader, excerpt *container.Excerpt, lengthSize int) bool {
 	if len(excerpt.Samples) == 0 {
 		return true
 	}
@@ -258,13 +248,21 @@ func hasConstantFormat(reader *container.Reader, excerpt *container.Excerpt, cod
 	})
 }
 
-// isDecodingFailure reports whether err comes from the content of a source, and another input may avoid it.
-func isDecodingFailure(err error) bool {
+// IsDecodingFailure reports whether err comes from the content of a source, and another input may avoid it.
+func IsDecodingFailure(err error) bool {
 	_, hasExited := errors.AsType[*process.ExitError](err)
 	return hasExited || errors.Is(err, transcode.ErrWrongFrames) || errors.Is(err, container.ErrUnsupported)
 }
 
-// isDamage reports whether err comes from the content of a source, as opposed to reading it.
-func isDamage(err error) bool {
-	return isDecodingFailure(err) || problem.GetCode(err) == problem.SourceDamaged
+// IsDamage reports whether err comes from the content of a source, as opposed to reading it.
+func IsDamage(err error) bool {
+	return IsDecodingFailure(err) || problem.GetCode(err) == problem.SourceDamaged
+}
+
+// IgnoreDamage leaves damage to the encodes of the segments that need those packets.
+func IgnoreDamage(err error) error {
+	if IsDamage(err) {
+		return nil
+	}
+	return err
 }

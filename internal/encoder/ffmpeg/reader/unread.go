@@ -1,4 +1,4 @@
-package ffmpeg
+package reader
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,18 +20,18 @@ import (
 // maxUnreadRangeCount bounds the failing reads that each job of a title with lost chunks repeats.
 const maxUnreadRangeCount = 16
 
-// unreadRecorder records the reads that fail because a chunk is missing or damaged. Such a chunk can arrive
+// UnreadRecorder records the reads that fail because a chunk is missing or damaged. Such a chunk can arrive
 // or be restored under the same revision, so the failure is no property of the title version.
-type unreadRecorder struct {
+type UnreadRecorder struct {
 	source.File
 
 	mutex sync.Mutex
-	// ranges holds the shortest failed read by error message, which names the chunk.
+	// Ranges holds the shortest failed read by error message, which names the chunk.
 	ranges   map[string]source.Range
 	firstErr error
 }
 
-func (r *unreadRecorder) recordRead(offset int64, length int, err error) {
+func (r *UnreadRecorder) recordRead(offset int64, length int, err error) {
 	if length == 0 || problem.GetCode(err) != problem.SourceDamaged {
 		return
 	}
@@ -46,14 +47,14 @@ func (r *unreadRecorder) recordRead(offset int64, length int, err error) {
 }
 
 // ReadAt implements source.File.
-func (r *unreadRecorder) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+func (r *UnreadRecorder) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	count, err := r.File.ReadAt(ctx, buffer, offset)
 	r.recordRead(offset, len(buffer), err)
 	return count, err
 }
 
 // NewSparseReader implements source.File.
-func (r *unreadRecorder) NewSparseReader(ctx context.Context) *io.SectionReader {
+func (r *UnreadRecorder) NewSparseReader(ctx context.Context) *io.SectionReader {
 	reader := r.File.NewSparseReader(ctx)
 	if reader == nil {
 		return nil
@@ -63,7 +64,7 @@ func (r *unreadRecorder) NewSparseReader(ctx context.Context) *io.SectionReader 
 
 type recordedReader struct {
 	reader   io.ReaderAt
-	recorder *unreadRecorder
+	recorder *UnreadRecorder
 }
 
 func (r recordedReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -72,15 +73,15 @@ func (r recordedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// getFirstError returns nil if no read has failed.
-func (r *unreadRecorder) getFirstError() error {
+// GetFirstError returns nil if no read has failed.
+func (r *UnreadRecorder) GetFirstError() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.firstErr
 }
 
-// selectRanges returns at most maxUnreadRangeCount evenly spaced ones of the recorded ranges.
-func (r *unreadRecorder) selectRanges() (selected []source.Range) {
+// SelectRanges returns at most maxUnreadRangeCount evenly spaced ones of the recorded ranges.
+func (r *UnreadRecorder) SelectRanges() (selected []source.Range) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	ranges := slices.SortedFunc(maps.Values(r.ranges), func(a, b source.Range) int { return cmp.Compare(a.Start, b.Start) })
@@ -91,8 +92,8 @@ func (r *unreadRecorder) selectRanges() (selected []source.Range) {
 	return selected
 }
 
-// checkUnreadRanges fails with segment.ErrSuperseded if one of ranges, which the probe could not read, is readable now.
-func checkUnreadRanges(ctx context.Context, file source.File, ranges []source.Range) error {
+// CheckUnreadRanges fails with segment.ErrSuperseded if one of ranges, which the probe could not read, is readable now.
+func CheckUnreadRanges(ctx context.Context, file source.File, ranges []source.Range) error {
 	var group errgroup.Group
 	for _, unread := range ranges {
 		group.Go(func() error {
@@ -107,4 +108,35 @@ func checkUnreadRanges(ctx context.Context, file source.File, ranges []source.Ra
 		})
 	}
 	return group.Wait()
+}
+
+// FindGap returns a range of unreadable bytes from minOffset on: that which made the read of failed fail, or an earlier one.
+// The range includes the readable bytes at the ends of failed, and can include short readable ranges between two gaps.
+func FindGap(ctx context.Context, file source.File, minOffset int64, failed source.Range) (gap source.Range, err error) {
+	ctx = source.LimitReadAhead(ctx, 0)
+	isReadable := func(offset int64) bool {
+		if err != nil || offset >= file.Size() {
+			return true
+		}
+		_, readErr := file.ReadAt(ctx, make([]byte, 1), offset)
+		if problem.GetCode(readErr) != problem.SourceDamaged {
+			err = readErr
+		}
+		return readErr == nil
+	}
+	findChange := func(low, high int64, isHighReadable bool) int64 {
+		return low + int64(sort.Search(int(high-low), func(index int) bool { return isReadable(low+int64(index)) == isHighReadable }))
+	}
+	low := failed.End - 1
+	if gap.Start = max(failed.Start, minOffset); !isReadable(gap.Start) {
+		gap.Start = findChange(minOffset, gap.Start, false)
+		low = gap.Start
+	}
+	const minStepBytes = 64 << 10
+	high := low
+	for !isReadable(high) {
+		low, high = high, min(high+max(minStepBytes, (high-gap.Start)/2), file.Size())
+	}
+	gap.End = findChange(low, high, true)
+	return gap, err
 }

@@ -1,4 +1,4 @@
-package ffmpeg
+package reader
 
 import (
 	"bytes"
@@ -24,39 +24,39 @@ import (
 // fixedFrameCodecs maps the codecs whose frames have a constant duration to their Matroska codec IDs.
 var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3": "A_EAC3", "mp2": "A_MPEG/L2", "mp3": "A_MPEG/L3"}
 
-// repairAudio returns the frames of a time range of audio whose timestamps jitter, or whose AAC frames have other
+// RepairAudio returns the frames of a time range of audio whose timestamps jitter, or whose AAC frames have other
 // channels than its configuration. ffmpeg would drop those frames. The result is nil for any other time range.
-func (r *titleReader) repairAudio(ctx context.Context, timeRange media.TimeRange) (*audioRepair, error) {
-	index, streams := r.data.getIndex(), r.data.Description.Audio
+func (r *Reader) RepairAudio(ctx context.Context, timeRange media.TimeRange) (*audioRepair, error) {
+	index, streams := r.Data.GetIndex(), r.Data.Description.Audio
 	ordinal := slices.IndexFunc(streams, func(audio *media.Audio) bool { return &audio.Stream == timeRange.Stream })
 	if ordinal < 0 || fixedFrameCodecs[timeRange.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
 		!index.HasStream(timeRange.Stream.Index) {
 		return nil, nil
 	}
-	record, err := index.ReadCodecConfiguration(r.loadPage, timeRange.Stream.Index)
-	if err != nil && (r.data.Matroska != nil || timeRange.Stream.Codec == "aac") {
-		return nil, ignoreUnsupported(err)
+	record, err := index.ReadCodecConfiguration(r.LoadPage, timeRange.Stream.Index)
+	if err != nil && (r.Data.Matroska != nil || timeRange.Stream.Codec == "aac") {
+		return nil, IgnoreUnsupported(err)
 	}
 	audio, timescale := streams[ordinal], container.Timescale(streams[ordinal].SampleRate)
 	repair := audioRepair{audio: audio, record: record}
 	findFrame := func(ticks int64) int64 {
 		return int64(math.Floor(float64(ticks-audio.FramePhase) / float64(audio.FrameStep)))
 	}
-	repair.frames, err = audioframes.Stream{
-		Audio: audio, Content: r.source, Index: index, LoadPage: r.loadPage,
+	repair.Frames, err = audioframes.Stream{
+		Audio: audio, Content: r.Source, Index: index, LoadPage: r.LoadPage,
 		GridOrigin: timescale.ConvertToDuration(audio.FramePhase) + audio.CodecDelay,
 	}.ReadFrames(findFrame(timescale.ConvertToTicks(timeRange.Start)), findFrame(timescale.ConvertToTicks(timeRange.End)))
 	if err == nil {
-		err = repair.findChannels(ctx, r.runner, r.hasAudioDecoderFailed)
+		err = repair.findChannels(ctx, r.Runner, r.HasAudioDecoderFailed)
 	}
 	isMoved := func(frame audioframes.Frame) bool { return frame.IsMoved }
-	if err != nil || repair.channels == nil && !slices.ContainsFunc(repair.frames, isMoved) {
-		return nil, ignoreUnsupported(err)
+	if err != nil || repair.Channels == nil && !slices.ContainsFunc(repair.Frames, isMoved) {
+		return nil, IgnoreUnsupported(err)
 	}
 	return &repair, nil
 }
 
-func ignoreUnsupported(err error) error {
+func IgnoreUnsupported(err error) error {
 	if errors.Is(err, container.ErrUnsupported) {
 		return nil
 	}
@@ -67,9 +67,9 @@ func ignoreUnsupported(err error) error {
 type audioRepair struct {
 	audio  *media.Audio
 	record []byte
-	frames []audioframes.Frame
-	// channels holds the channel configuration of each AAC frame. It is nil if all have that of record.
-	channels []byte
+	Frames []audioframes.Frame
+	// Channels holds the channel configuration of each AAC frame. It is nil if all have that of record.
+	Channels []byte
 }
 
 // findChannels sets r.channels. It decodes frames that all look as declared only if hasDecoderFailed.
@@ -80,11 +80,11 @@ func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner, 
 	if r.audio.Codec != "aac" || !isLowComplexity || r.audio.Gains != nil {
 		return nil
 	}
-	for _, frame := range r.frames {
-		r.channels = append(r.channels, audioframes.InferChannelConfiguration(frame.Data, configuration.ChannelConfiguration))
+	for _, frame := range r.Frames {
+		r.Channels = append(r.Channels, audioframes.InferChannelConfiguration(frame.Data, configuration.ChannelConfiguration))
 	}
-	if bytes.Count(r.channels, []byte{configuration.ChannelConfiguration}) == len(r.channels) && !hasDecoderFailed {
-		r.channels = nil
+	if bytes.Count(r.Channels, []byte{configuration.ChannelConfiguration}) == len(r.Channels) && !hasDecoderFailed {
+		r.Channels = nil
 		return nil
 	}
 	// 5.1 starts with the same element as mono, but does not decode as mono.
@@ -92,11 +92,11 @@ func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner, 
 	arguments := []string{"-f", "matroska", "-of", "csv=p=0", "-show_entries", "frame=pts", "-i", "pipe:0"}
 	const maxLineBytes = 64
 	command := process.Command{IsProbe: true, Arguments: arguments, Feed: in.Command.Feed}
-	output, err := runner.ReadOutput(ctx, command, maxLineBytes*len(r.frames))
+	output, err := runner.ReadOutput(ctx, command, maxLineBytes*len(r.Frames))
 	decodedTimes := strings.FieldsFunc(string(output), func(char rune) bool { return !unicode.IsDigit(char) })
 	for index, sample := range excerpt.Samples {
-		if r.channels[index] == audioframes.Mono && !slices.Contains(decodedTimes, fmt.Sprint(sample.PTS-excerpt.TickOffset)) {
-			r.channels[index] = audioframes.Surround
+		if r.Channels[index] == audioframes.Mono && !slices.Contains(decodedTimes, fmt.Sprint(sample.PTS-excerpt.TickOffset)) {
+			r.Channels[index] = audioframes.Surround
 		}
 	}
 	return err
@@ -105,12 +105,12 @@ func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner, 
 // buildInput gives each frame an ADTS header if r.channels is set.
 func (r *audioRepair) buildInput() (input.Input, *container.Excerpt) {
 	var packets []byte
-	samples, timescale := make([]container.Sample, len(r.frames)), container.Timescale(r.audio.SampleRate)
-	for index, frame := range r.frames {
+	samples, timescale := make([]container.Sample, len(r.Frames)), container.Timescale(r.audio.SampleRate)
+	for index, frame := range r.Frames {
 		offset := len(packets)
-		if r.channels != nil {
+		if r.Channels != nil {
 			// NewADTSHeader fails only for a sample rate that ADTS has no code for.
-			header, err := aac.NewADTSHeader(int(r.audio.SampleRate), r.channels[index], aac.AAClc, uint16(len(frame.Data)))
+			header, err := aac.NewADTSHeader(int(r.audio.SampleRate), r.Channels[index], aac.AAClc, uint16(len(frame.Data)))
 			if err == nil {
 				packets = append(packets, header.Encode()...)
 			}
@@ -123,5 +123,5 @@ func (r *audioRepair) buildInput() (input.Input, *container.Excerpt) {
 	}
 	reader := container.NewReader(io.NewSectionReader(bytes.NewReader(packets), 0, int64(len(packets))))
 	excerpt := matroska.NewAudioExcerpt(fixedFrameCodecs[r.audio.Codec], r.record, r.audio.SampleRate, samples)
-	return input.NewExcerptInput(excerpt, reader, media.TimeRange{Stream: &r.audio.Stream}, keepEveryPacket), excerpt
+	return input.NewExcerptInput(excerpt, reader, media.TimeRange{Stream: &r.audio.Stream}, KeepEveryPacket), excerpt
 }
