@@ -25,8 +25,13 @@ var (
 	eventReplacer = strings.NewReplacer(`\N`, "\n", `\n`, "\n", `\h`, "\u00a0")
 	textEscaper   = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;", "\r", "\n")
 
-	// overrideCodes matches the override blocks of an event, with the vector drawing that one can start.
-	overrideCodes = regexp.MustCompile(`\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
+	// codeReplacer converts the codes of SubStation Alpha that converters leave in SubRip. `\n` is too common as text.
+	codeReplacer = strings.NewReplacer(`\N`, "\n", `\h`, "\u00a0", `\{`, "&#123;", `\}`, "&#125;")
+	// literalBackslash matches the signs of a Windows path, of LaTeX or of source code, in which backslashes are text.
+	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)`)
+
+	// overrideCodes matches an escaped brace, and the override blocks of an event, with the vector drawing that one can start.
+	overrideCodes = regexp.MustCompile(`\\[{}]|\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
 	// styleCode matches an override that sets bold, italic or underline, or that resets all.
 	styleCode = regexp.MustCompile(`\\(?:([biu])(\d*)\b|r)`)
 	// In WebVTT, any text can annotate a voice or a class. In SubRip, "u<v and t>0" is text, and a voice starts its line.
@@ -41,7 +46,10 @@ var (
 // convertEventText converts the text of a SubStation Alpha event.
 func convertEventText(text string) string {
 	var openStyles string
-	return convertSubRipText(overrideCodes.ReplaceAllStringFunc(eventReplacer.Replace(text), func(block string) (tags string) {
+	return convertText(overrideCodes.ReplaceAllStringFunc(eventReplacer.Replace(text), func(block string) (tags string) {
+		if block[0] != '{' {
+			return codeReplacer.Replace(block)
+		}
 		for _, code := range styleCode.FindAllStringSubmatch(block, -1) {
 			// 1 turns a style on. Bold can also be a font weight.
 			if value, _ := strconv.Atoi(code[2]); (value == 1 || value > 400) && !strings.Contains(openStyles, code[1]) {
@@ -55,10 +63,15 @@ func convertEventText(text string) string {
 			}
 		}
 		return tags
-	}))
+	}), subRipMarkup)
 }
 
-func convertSubRipText(text string) string { return convertText(text, subRipMarkup) }
+func convertSubRipText(text string) string {
+	if strings.Contains(text, `\`) && !literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, "")) {
+		text = codeReplacer.Replace(text)
+	}
+	return convertText(text, subRipMarkup)
+}
 
 func convertWebVTTText(text string) string { return convertText(text, webVTTMarkup) }
 

@@ -309,3 +309,63 @@ func TestLegacyPacketEndsAtItsTerminator(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "été", text)
 }
+
+func TestEscapedBracesOfAnEventAreText(t *testing.T) {
+	for text, expected := range map[string]string{
+		`the set \{1, 2, 3\} first`: "the set {1, 2, 3} first", `{\i1}\{a\}{\i0} \{{}b}`: "<i>{a}</i> {b}",
+		`\{\i1\}a{note}`: `{\i1}a`, `\{a\Nb\}`: "{a\nb}", `a \{ b{\b1}c`: "a { b<b>c",
+	} {
+		cues, err := ParseFile("[Events]\nFormat: Start, End, Text\nDialogue: 0:00:01.00,0:00:02.00," + text)
+		require.NoError(t, err)
+		require.Equal(t, expected, cues[0].Text)
+		packetText, err := DecodePacket("ass", []byte("0,0,Default,,0,0,0,,"+text))
+		require.NoError(t, err)
+		require.Equal(t, expected, packetText)
+	}
+}
+
+func TestSubRipConvertsTheCodesOfSubStationAlpha(t *testing.T) {
+	for text, expected := range map[string]string{
+		"GOOD\n\\h\\h\\hEVERYONE": "GOOD\nEVERYONE", `{\an8}one\Ntwo`: "one\ntwo", `100\hkm`: "100\u00a0km", `\h\hat home`: "at home",
+		`JOHN:\NHello`: "JOHN:\nHello", `Q:\NWhy?`: "Q:\nWhy?", `the set \{1, 2\}`: "the set {1, 2}",
+		`C:\home\Notes`: `C:\home\Notes`, `\\host\home`: `\\host\home`, `E = \hbar w`: `E = \hbar w`, `x \in \N`: `x \in \N`,
+	} {
+		cues, err := ParseFile(formatCues(text, 1))
+		require.NoError(t, err)
+		require.Equal(t, expected, cues[0].Text)
+		packetText, err := DecodePacket("subrip", []byte(text))
+		require.NoError(t, err)
+		require.Equal(t, expected, packetText)
+	}
+}
+
+func TestIrregularTimingLineStartsACue(t *testing.T) {
+	expected := []Cue{{time.Second, 1900 * time.Millisecond, "a"}, {5 * time.Second, 7 * time.Second, "b"}}
+	for _, lines := range []string{
+		"2\n00: 00: 05,000 --> 00: 00: 07,000", "\u200f2\n\u200f00:00:05,000 --> 00:00:07,000\u200e", "2\n00:00:05, 000 --> 00:00:07, 000",
+		"2\n00:00:05,000 -> 00:00:07,000", "2\n00:00:05,000 - > 00:00:07,000", "2\n00:00:05,000 —> 00:00:07,000",
+		"2\n00:00:05,000 --&gt; 00:00:07,000", "2\n00：00：05，000 --> 00：00：07，000", "2\n00:00:05،000\u00a0-->\u00a000:00:07،000",
+		"2 00:00:05,000 --> 00:00:07,000", "2\n00.00.05,000 --> 00,00,07,000", "2\n00: 05 --> 00: 07 X1:1",
+	} {
+		for _, header := range []string{"", "WEBVTT\n\n"} {
+			cues, err := ParseFile(header + formatCues("a", 1) + lines + "\nb\n")
+			require.NoError(t, err, lines)
+			require.Equal(t, expected, cues, lines)
+		}
+	}
+}
+
+func TestUnreadableTimingLineIsAnErrorAndNoText(t *testing.T) {
+	for _, lines := range []string{
+		"2\n00:00:05 000 --> 00:00:07 000", "2\n00:00:05,000", "2\n00:00:05,000 to 00:00:07,000", "2\n٠٠:٠٠:٠٥,٠٠٠ --> ٠٠:٠٠:٠٧,٠٠٠",
+		"\n<i>00:00:05,000 --> 00:00:07,000</i>", "2\nOO:00:05,000 --> 00:00:07,000", "2\n00:00:05,000 --> 00: 00: 07,0O0",
+	} {
+		_, err := ParseFile(formatCues("a", 1) + lines + "\nb\n")
+		require.ErrorContains(t, err, "line 6", lines)
+	}
+	for _, text := range []string{"10:00 - 11:00", "10:00 -> 11:00", "10.0.0.1 -> 10.0.0.2", "1, 2, 3, 4 - 5, 6, 7, 8", "1.5 --> 2.5"} {
+		cues, err := ParseFile(formatCues(text, 1))
+		require.NoError(t, err)
+		require.Equal(t, text, html.UnescapeString(cues[0].Text))
+	}
+}
