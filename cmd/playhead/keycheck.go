@@ -6,10 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/credential/keycheck"
 	"github.com/dimora/playhead/internal/node"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -61,9 +59,4 @@ func (f *contentFlags) checkSegmentKeys(ctx context.Context, store keycheck.Stor
 		return nil
 	}
 	return keycheck.CheckSegmentKeys(ctx, store, f.segmentKeys)
-}
-
-func isKeyCheckLog(usage *storepb.TitleUsage) bool {
-	title, err := segment.DecodeTitleVersion(usage.Title)
-	return err == nil && keycheck.IsLogTitle(title)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/purge"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -27,15 +28,12 @@ const (
 	// coldListingTimeout bounds the time by which an outage of the cold tier delays the withdrawal of titles.
 	coldListingTimeout = 3 * time.Second
 	coldRetryDelay     = time.Second
-	maxListedTitles    = 100
 )
 
 type purgeOptions struct {
 	titleParser
-	unwatchedFor                time.Duration
-	selectsUnreadable, isDryRun bool
-	includesUnnamedPacks        bool
-	segmentKeyID                string
+	purge.Conditions
+	isDryRun, includesUnnamedPacks bool
 }
 
 func newPurgeCommand() *cobra.Command {
@@ -49,10 +47,10 @@ func newPurgeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
-	flags.DurationVar(&options.unwatchedFor, "unwatched-for", 0, "select unpinned titles unwatched for this long, such as 720h")
-	flags.BoolVar(&options.selectsUnreadable, "unreadable", false,
+	flags.DurationVar(&options.UnwatchedFor, "unwatched-for", 0, "select unpinned titles unwatched for this long, such as 720h")
+	flags.BoolVar(&options.SelectsUnreadable, "unreadable", false,
 		"select titles with destroyed segments, and resume publishing after the loss of most disks")
-	flags.StringVar(&options.segmentKeyID, "segment-key", "", "select titles with segments under the key with this ID")
+	flags.StringVar(&options.SegmentKeyID, "segment-key", "", "select titles with segments under the key with this ID")
 	flags.BoolVar(&options.includesUnnamedPacks, "unnamed-packs", false,
 		"with a directory, also delete the cold tier's packs that the index lacks and that record no title name")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "list the titles without deleting them")
@@ -60,16 +58,16 @@ func newPurgeCommand() *cobra.Command {
 }
 
 func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arguments []string) error {
-	if command.Flags().Changed("unwatched-for") && o.unwatchedFor < time.Microsecond {
-		return fmt.Errorf("--unwatched-for is %s, expected a positive duration of at least 1us", o.unwatchedFor)
+	if command.Flags().Changed("unwatched-for") && o.UnwatchedFor < time.Microsecond {
+		return fmt.Errorf("--unwatched-for is %s, expected a positive duration of at least 1us", o.UnwatchedFor)
 	}
-	if command.Flags().Changed("segment-key") && !keyring.IsKeyID(o.segmentKeyID) {
+	if command.Flags().Changed("segment-key") && !keyring.IsKeyID(o.SegmentKeyID) {
 		return errors.New("--segment-key is not a key ID of 16 hexadecimal digits")
 	}
-	if len(arguments) == 0 && !o.hasConditions() {
+	if len(arguments) == 0 && !o.HasConditions() {
 		return errors.New("name at least one title or directory, or give --unreadable, --segment-key or a positive --unwatched-for")
 	}
-	if o.includesUnnamedPacks && o.hasConditions() {
+	if o.includesUnnamedPacks && o.HasConditions() {
 		return errors.New("--unnamed-packs cannot be combined with --unreadable, --segment-key or --unwatched-for")
 	}
 	ids, err := o.parseTitles(arguments, newClusterLookup(command, store))
@@ -84,61 +82,61 @@ func (o *purgeOptions) runPurge(command *cobra.Command, store *admin.Client, arg
 			return err
 		}
 	}
-	selection, err := o.selectTitles(command.Context(), store, ids)
+	selection, err := o.SelectTitles(command.Context(), store, ids)
 	if err != nil {
 		return err
 	}
-	if selection.pinnedCount > 0 {
-		command.PrintErrf("Skipped %s.\n", english.Plural(selection.pinnedCount, "pinned title version", ""))
+	if selection.PinnedCount > 0 {
+		command.PrintErrf("Skipped %s.\n", english.Plural(selection.PinnedCount, "pinned title version", ""))
 	}
-	if selection.possiblyPinnedCount > 0 {
+	if selection.PossiblyPinnedCount > 0 {
 		command.PrintErrf("Skipped %s whose name the store has not recorded.\n",
-			english.Plural(selection.possiblyPinnedCount, "title version", ""))
+			english.Plural(selection.PossiblyPinnedCount, "title version", ""))
 	}
 	err = o.purgeSelection(command, store, &selection)
-	if err != nil || o.segmentKeyID == "" || o.isDryRun || len(ids) > 0 || o.unwatchedFor > 0 || o.selectsUnreadable {
+	if err != nil || o.SegmentKeyID == "" || o.isDryRun || len(ids) > 0 || o.UnwatchedFor > 0 || o.SelectsUnreadable {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), keyLogTimeout)
 	defer cancel()
-	if err := keycheck.RecordPurge(ctx, store, strings.ToLower(o.segmentKeyID)); err != nil {
+	if err := keycheck.RecordPurge(ctx, store, strings.ToLower(o.SegmentKeyID)); err != nil {
 		command.PrintErrf("The purge is complete, but could not be recorded, so status can still report the key: %v\n", err)
 	}
 	return nil
 }
 
-func (o *purgeOptions) purgeSelection(command *cobra.Command, store *admin.Client, selection *titleSelection) error {
+func (o *purgeOptions) purgeSelection(command *cobra.Command, store *admin.Client, selection *purge.Selection) error {
 	// The cold tier is listed before the purge, after which a viewer can publish into a version that a restore has undone.
 	var coldError error
-	if !o.hasConditions() && store.HasColdTier() {
+	if !o.HasConditions() && store.HasColdTier() {
 		ctx, cancel := context.WithCancel(command.Context())
 		if !o.isDryRun {
 			defer time.AfterFunc(coldListingTimeout, cancel).Stop()
 		}
-		coldError = selection.addColdVersions(ctx, store, o.includesUnnamedPacks)
+		coldError = selection.AddColdVersions(ctx, store, o.includesUnnamedPacks)
 		cancel()
 	}
-	summary, err := printTitleUsage(command.OutOrStdout(), selection.titles)
+	summary, err := printTitleUsage(command.OutOrStdout(), selection.Titles)
 	if err != nil {
 		return err
 	}
 	if o.isDryRun {
 		fmt.Fprintf(command.OutOrStdout(), "Dry run: would purge %s.\n", summary)
-		return errors.Join(selection.checkComplete(), coldError)
+		return errors.Join(selection.CheckComplete(), coldError)
 	}
 	if err := o.purgeTitles(command, store, selection, coldError == nil); err != nil {
-		return errors.Join(selection.checkComplete(), err)
+		return errors.Join(selection.CheckComplete(), err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Purged %s.\n", summary)
-	return selection.checkComplete()
+	return selection.CheckComplete()
 }
 
 // acceptLoss cannot be undone, so it requires --unreadable, or stored titles that are selected by name alone.
 // It commits the remaining log entries, which makes every earlier selection outdated.
 func (o *purgeOptions) acceptLoss(command *cobra.Command, store *admin.Client, ids []string) error {
-	if !o.selectsUnreadable {
-		selection, err := o.selectTitles(command.Context(), store, ids)
-		if err != nil || len(selection.titles) == 0 || o.hasConditions() {
+	if !o.SelectsUnreadable {
+		selection, err := o.SelectTitles(command.Context(), store, ids)
+		if err != nil || len(selection.Titles) == 0 || o.HasConditions() {
 			return cmp.Or(err, store.CheckReadiness())
 		}
 	}
@@ -148,12 +146,12 @@ func (o *purgeOptions) acceptLoss(command *cobra.Command, store *admin.Client, i
 }
 
 // purgeTitles also waits if the selection is empty, so that repeating the command completes an interrupted purge.
-// Unless hasColdVersions is set, it calls addColdVersions until that succeeds.
+// Unless hasColdVersions is set, it calls AddColdVersions until that succeeds.
 func (o *purgeOptions) purgeTitles(
-	command *cobra.Command, store *admin.Client, selection *titleSelection, hasColdVersions bool,
+	command *cobra.Command, store *admin.Client, selection *purge.Selection, hasColdVersions bool,
 ) error {
 	ctx, reportWait := command.Context(), newWaitReporter(command)
-	if err := store.RetireTitles(ctx, selection.titles); err != nil {
+	if err := store.RetireTitles(ctx, selection.Titles); err != nil {
 		return err
 	}
 	// No worker starts while a key record is unreadable. After this purge they record their keys again.
@@ -167,10 +165,10 @@ func (o *purgeOptions) purgeTitles(
 	err = wait.NewBackoff(coldRetryDelay, coldRetryDelay).Retry(ctx, func() bool {
 		var failure error
 		if !hasColdVersions {
-			failure = selection.addColdVersions(ctx, store, o.includesUnnamedPacks)
+			failure = selection.AddColdVersions(ctx, store, o.includesUnnamedPacks)
 			hasColdVersions = failure == nil
 		}
-		if failure = cmp.Or(failure, store.PurgeColdVersions(ctx, selection.coldVersions)); failure != nil {
+		if failure = cmp.Or(failure, store.PurgeColdVersions(ctx, selection.ColdVersions)); failure != nil {
 			reportWait(failure)
 		}
 		return failure == nil
@@ -179,23 +177,6 @@ func (o *purgeOptions) purgeTitles(
 		return fmt.Errorf("the purge is committed, but not every node has applied it: %w", err)
 	}
 	return nil
-}
-
-// formatTitleID returns the ID of usage, or its hash if the store has recorded none.
-func formatTitleID(usage *storepb.TitleUsage) string {
-	return cmp.Or(usage.TitleId, fmt.Sprintf("(hash %.8x)", usage.Title))
-}
-
-// formatTitleList returns the distinct IDs of up to maxListedTitles of titles, as text.
-func formatTitleList(titles []*storepb.TitleUsage) string {
-	var ids []string
-	for _, title := range titles {
-		ids = append(ids, formatTitleID(title))
-	}
-	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) > maxListedTitles {
-		return fmt.Sprintf("%s and %d more", strings.Join(ids[:maxListedTitles], ", "), len(ids)-maxListedTitles)
-	}
-	return strings.Join(ids, ", ")
 }
 
 // listMissingTitles returns, as text, those of ids that titles does not include.
@@ -218,7 +199,7 @@ func printTitleUsage(output io.Writer, titles []*storepb.TitleUsage) (summary st
 			return "", err
 		}
 		name, _ := segment.DecodeTitleID(usage.TitleId) // The store can lack the ID.
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", formatTitleID(usage),
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", purge.FormatTitleID(usage),
 			title.Version, usage.EntryCount, humanize.Bytes(uint64(usage.ShardBytes)), formatCell(name))
 		entryCount, shardBytes, packBytes = entryCount+usage.EntryCount, shardBytes+usage.ShardBytes, packBytes+usage.PackBytes
 	}

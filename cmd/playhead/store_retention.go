@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/purge"
 )
 
 const (
@@ -68,11 +69,11 @@ func reportUnmatchedPins(command *cobra.Command, store *admin.Client, pinnedIDs 
 	if len(pinnedIDs) == 0 {
 		return nil
 	}
-	var selection titleSelection
-	if _, err := selection.expandIDs(command.Context(), store, pinnedIDs); err != nil {
+	var selection purge.Selection
+	if _, err := selection.ExpandIDs(command.Context(), store, pinnedIDs); err != nil {
 		return err
 	}
-	for _, id := range selection.unknownIDs {
+	for _, id := range selection.UnknownIDs {
 		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
 		if isInSource, err := newLocalSourceLookup(command)(id); err != nil {
 			command.PrintErrf("Warning: the pin %q matches no stored title.\n", name)

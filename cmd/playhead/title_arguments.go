@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/purge"
 )
 
 // titleLookup reports whether a title or a directory has the ID id.
@@ -84,7 +85,7 @@ func newSourceLookup(ctx context.Context, gateway *client.Client) titleLookup {
 
 func newStoreLookup(ctx context.Context, store *admin.Client) titleLookup {
 	return func(id string) (bool, error) {
-		stored, err := new(titleSelection).expandIDs(ctx, store, []string{id})
+		stored, err := new(purge.Selection).ExpandIDs(ctx, store, []string{id})
 		return len(stored) > 0, err
 	}
 }

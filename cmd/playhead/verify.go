@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/purge"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -61,7 +62,8 @@ func checkAuditComplete(ctx context.Context, store *admin.Client, selector *stor
 	titles, err := store.ListTitles(ctx, selector)
 	titles = slices.DeleteFunc(titles, func(title *storepb.TitleUsage) bool { return !audit.UncheckedTitles.Contains(title) })
 	return errors.Join(fmt.Errorf("%d of %d segments could not be checked, because a store node or the cold tier is busy, "+
-		"unreachable or failing; repeat the command for %s", audit.UncheckedCount, audit.CheckedCount, formatTitleList(titles)), err)
+		"unreachable or failing; repeat the command for %s",
+		audit.UncheckedCount, audit.CheckedCount, purge.FormatTitleList(titles)), err)
 }
 
 func describeAudit(text *report, audit verifyResult) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/credential/keycheck"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/purge"
 )
 
 const keyLogTimeout = 10 * time.Second
@@ -49,9 +49,9 @@ func auditKeys(
 	for _, id := range slices.Sorted(maps.Keys(audit.SealedCounts)) {
 		usage := keyUsage{ID: id, IsLost: isLost[id]}
 		for _, title := range titles {
-			if count := countSealedSegments(audit, id, title); count > 0 {
+			if count := audit.CountSealedSegments(id, title); count > 0 {
 				usage.SegmentCount += count
-				usage.TitleIDs = append(usage.TitleIDs, formatTitleID(title))
+				usage.TitleIDs = append(usage.TitleIDs, purge.FormatTitleID(title))
 			}
 		}
 		if usage.IsLost {
@@ -61,11 +61,6 @@ func auditKeys(
 		result.SegmentKeys = append(result.SegmentKeys, usage)
 	}
 	return result, nil
-}
-
-func countSealedSegments(audit admin.Audit, keyID string, usage *storepb.TitleUsage) int64 {
-	title, _ := segment.DecodeTitleVersion(usage.Title) // No audit has the zero version.
-	return audit.SealedCounts[keyID][title]
 }
 
 func describeKeys(text *report, keys []keyUsage) {
@@ -78,7 +73,7 @@ func describeKeys(text *report, keys []keyUsage) {
 	for _, key := range keys {
 		if key.IsLost {
 			text.startTable(fmt.Sprintf("These titles play again after `playhead purge --segment-key %s`:", key.ID))
-			for _, id := range key.TitleIDs[:min(len(key.TitleIDs), maxListedTitles)] {
+			for _, id := range key.TitleIDs[:min(len(key.TitleIDs), purge.MaxListedTitles)] {
 				text.addRow(id)
 			}
 		}

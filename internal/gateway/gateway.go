@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/gateway/titles"
@@ -108,7 +109,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	resolver := titles.NewResolver(titles.Config{Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store})
+	resolver := titles.NewResolver(sourcestate.Config{
+		Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store,
+	})
 	defer resolver.Close()
 	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
 	contacts := startContacts(componentContext, &components, config.Store, router, workers, group)

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/rendezvous"
 	"github.com/dimora/playhead/internal/scheduler"
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/scheduler/schedulertest"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -68,7 +68,7 @@ func startScheduler(ctx context.Context, settings config, number int) (*schedule
 
 func findOwner(schedulers []*schedulerProcess, title segment.TitleVersion) *schedulerProcess {
 	computeWeight := func(scheduler *schedulerProcess) uint64 {
-		return schedulerclient.ComputeRendezvousWeight(scheduler.nameHash, title.TitleHash)
+		return rendezvous.ComputeWeight(scheduler.nameHash, title.TitleHash)
 	}
 	return slices.MaxFunc(schedulers, func(left, right *schedulerProcess) int {
 		return cmp.Compare(computeWeight(left), computeWeight(right))

@@ -21,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/problem"
@@ -92,7 +93,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 	for _, option := range options {
 		option(&h.Config)
 	}
-	h.Titles = titles.NewResolver(titles.Config{Catalog: h.Catalog, Profile: profile, View: view, Store: h.store})
+	h.Titles = titles.NewResolver(sourcestate.Config{Catalog: h.Catalog, Profile: profile, View: view, Store: h.store})
 	RegisterRoutes(h.mux, h.Config)
 	var group sync.WaitGroup
 	group.Go(func() { view.Run(t.Context()) })

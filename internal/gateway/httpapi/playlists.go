@@ -35,7 +35,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
 	} else if selection != playlist.SelectOriginal &&
-		(!s.canOfferOriginal(title, manifest) || manifest.Original.IsRotated && ignoresRotation(c.request.UserAgent())) {
+		(!s.originals.CanOffer(title, manifest) || manifest.Original.IsRotated && ignoresRotation(c.request.UserAgent())) {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/gateway/storeview"
-	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -82,7 +82,7 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 		// The client has closed its side. An empty 200 response would read as a valid segment.
 		panic(http.ErrAbortHandler)
 	}
-	if titles.IsSourceFailure(err) && s.GetSourceLinkContext().Err() != nil {
+	if sourcestate.IsSourceFailure(err) && s.GetSourceLinkContext().Err() != nil {
 		err = ErrNoSource
 	}
 	code, detail := problem.GetCode(err), err.Error()

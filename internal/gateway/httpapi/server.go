@@ -11,12 +11,11 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
-	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/delivery"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
@@ -27,7 +26,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // Schedulers reports the state of the schedulers, as schedulerclient.Router does.
@@ -43,13 +41,6 @@ type Schedulers interface {
 type Store interface {
 	GetBackpressure() demand.Backpressure
 	GetStatus(ctx context.Context) (client.StoreStatus, error)
-}
-
-// Workers builds the segments of copied tracks, as workerclient.Pool does.
-type Workers interface {
-	HasReachableWorker() bool
-	StartProbe(title segment.TitleRef)
-	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (storeclient.Object, bool, error)
 }
 
 // Contacts returns contexts that end, with the error for requests as their cause, when the gateway loses another role.
@@ -78,7 +69,7 @@ type Config struct {
 	Sessions    *sessions.Table
 	Schedulers  Schedulers
 	Store       Store
-	Workers     Workers
+	Workers     delivery.Workers
 	Contacts
 	Monitor  *health.Monitor
 	Forecast *health.DiskForecast
@@ -94,9 +85,9 @@ type Config struct {
 
 type server struct {
 	Config
-	authenticator   *authenticator
-	counters        counters
-	prefetchPermits *semaphore.Weighted
+	authenticator *authenticator
+	counters      counters
+	originals     *delivery.Originals
 }
 
 // access is the token that a route requires.
@@ -139,7 +130,10 @@ var routes = []route{
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
 		Config: config, authenticator: newAuthenticator(config.TokenKeys),
-		prefetchPermits: semaphore.NewWeighted(maxPrefetchCount),
+		originals: delivery.NewOriginals(delivery.Config{
+			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
+			GetClusterContext: config.GetClusterContext,
+		}),
 	}
 	s.registerMetrics()
 	for _, route := range routes {

@@ -21,8 +21,8 @@ import (
 	"github.com/dimora/playhead/api/gatewaypb"
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/rendezvous"
 	"github.com/dimora/playhead/internal/rpc"
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
@@ -155,11 +155,11 @@ func (g *Group) excludePeer(excluded *peer, cause error) {
 func (g *Group) findOwner(key segment.Key) (owner *peer, period *healthyPeriod) {
 	key.Track, key.Index = 0, key.Index/groupedSegmentCount
 	keyHash := xxhash.Sum64(key.AppendTo(make([]byte, 0, segment.KeySize)))
-	maxWeight := schedulerclient.ComputeRendezvousWeight(g.self.ID, keyHash)
+	maxWeight := rendezvous.ComputeWeight(g.self.ID, keyHash)
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	for _, candidate := range g.peers {
-		weight, health := schedulerclient.ComputeRendezvousWeight(candidate.ID, keyHash), candidate.health.Load()
+		weight, health := rendezvous.ComputeWeight(candidate.ID, keyHash), candidate.health.Load()
 		if health != nil && weight > maxWeight {
 			owner, period, maxWeight = candidate, health, weight
 		}

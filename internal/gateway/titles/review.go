@@ -42,7 +42,7 @@ func newReviewCache() *otter.Cache[segment.TitleVersion, reviewAttempt] {
 func (r *Resolver) WaitForReview(
 	ctx context.Context, title segment.TitleRef, stateDemand func(key segment.Key) (withdraw func()),
 ) {
-	if title.Revision == "" || r.statuses.getLatest(title.ID).err != nil {
+	if title.Revision == "" || r.HasSourceFailed(title.ID) {
 		return // The source is unreachable.
 	}
 	attempt, _ := r.reviews.Compute(title.TitleVersion, func(attempt reviewAttempt, _ bool) (reviewAttempt, otter.ComputeOp) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -16,24 +17,24 @@ type storedVersion struct {
 }
 
 // needsStoredStatus reports whether the source has not answered, and other gateways may have seen more than status holds.
-func (r *Resolver) needsStoredStatus(ctx context.Context, status *observation[sourceStatus]) bool {
-	if status.err == nil {
+func (r *Resolver) needsStoredStatus(ctx context.Context, status *sourcestate.Observation[sourcestate.Status]) bool {
+	if status.Err == nil {
 		return false
-	} else if !status.value.hasTitle() {
-		return !status.value.isNewerThanMarkers()
+	} else if !status.Value.HasTitle() {
+		return !status.Value.IsNewerThanMarkers()
 	}
-	title, err := r.skipEndedGenerations(ctx, status.value.title)
+	title, err := r.skipEndedGenerations(ctx, status.Value.Title)
 	if err != nil {
 		return false // The caller fails in the same way.
 	}
 	title = r.findSurvivingVersion(ctx, title)
-	return r.hasMarker(ctx, title.ID, title.TitleVersion, segment.TrackReplacements)
+	return r.HasMarker(ctx, title.ID, title.TitleVersion, segment.TrackReplacements)
 }
 
 // restoreStatus replaces outdated, the status of title id, with the version that any gateway saw last. That has
 // no revision if its manifest has no origin. The result is zero if the store names no version, or if outdated is unrecorded.
-func (r *Resolver) restoreStatus(ctx context.Context, id string, outdated sourceStatus) (restored sourceStatus) {
-	if outdated.isNewerThanMarkers() {
+func (r *Resolver) restoreStatus(ctx context.Context, id string, outdated sourcestate.Status) (restored sourcestate.Status) {
+	if outdated.IsNewerThanMarkers() {
 		return restored // Only the source can tell whether the markers or the status are outdated.
 	}
 	versions := r.listStoredVersions(ctx, id)
@@ -51,19 +52,7 @@ func (r *Resolver) restoreStatus(ctx context.Context, id string, outdated source
 		return version.title == current ||
 			version.title.Revision == current.DeriveSubtitleVersion(version.origin.SidecarRevision, r.config.Profile).Revision
 	})]
-	r.sidecars.updateLatest(id, func(sidecars *observation[sidecarStatus]) {
-		if current.Revision != "" && !isSidecarListingFresh(sidecars) && !sidecars.value.isNewerThanRecords() {
-			sidecars.value = sidecarStatus{revision: lastProbed.origin.SidecarRevision, isKnown: true}
-		}
-	})
-	r.statuses.updateLatest(id, func(status *observation[sourceStatus]) {
-		if status.value.title == outdated.title && status.value.isUnrecorded == outdated.isUnrecorded {
-			// The store cannot attest that a title is no longer encrypted.
-			status.value = sourceStatus{title: current, isEncrypted: outdated.isEncrypted}
-		}
-		restored = status.value
-	})
-	return restored
+	return r.ReplaceStatus(id, outdated, current, lastProbed.origin.SidecarRevision)
 }
 
 // findSurvivingVersion returns current or, if that has no manifest, a version of its revision in an earlier series.
@@ -107,7 +96,7 @@ func (r *Resolver) listStoredVersions(ctx context.Context, id string) (versions 
 	if err != nil {
 		return nil
 	}
-	counts := countEntries(entries)
+	counts := sourcestate.CountEntries(entries)
 	for _, entry := range entries {
 		if entry.Key != entry.Key.Title.Key(segment.TrackManifest, 0) {
 			continue

@@ -5,58 +5,18 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// sidecarLifetime bounds the time until a viewer who starts a title gets its changed sidecars.
-const sidecarLifetime = 5 * time.Second
-
-type sidecarStatus struct {
-	revision string
-	isKnown  bool
-	// isRecorded is shared by consecutive equal listings. It is set once the store has agreed with them.
-	isRecorded *atomic.Bool
-}
-
-func (s sidecarStatus) isNewerThanRecords() bool { return s.isRecorded != nil && !s.isRecorded.Load() }
-
-func isSidecarListingFresh(sidecars *observation[sidecarStatus]) bool {
-	return sidecars.err == nil && time.Since(sidecars.observedAt) < sidecarLifetime
-}
-
-// RefreshSidecars starts to list the sidecars of title id, unless that was done within
-// sidecarLifetime. The result waits for the listing, unless the source is unreachable.
-func (r *Resolver) RefreshSidecars(ctx context.Context, id string) (wait func()) {
-	isFresh := func() bool {
-		return r.inspector == nil || time.Since(r.sidecars.getLatest(id).observedAt) < sidecarLifetime
-	}
-	if !isFresh() {
-		r.sidecars.reloadValue(ctx, id, 0)
-	}
-	return func() {
-		if !isFresh() && r.statuses.getLatest(id).err == nil {
-			r.sidecars.reloadValue(ctx, id, sourceWaitTimeout)
-		}
-	}
-}
-
 // FindSubtitleVersion returns the version with the current subtitle tracks of title, which has manifest.
 // That is title itself, unless its last known sidecars differ from those that were probed.
 func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleRef, manifest Manifest) (segment.TitleRef, error) {
-	if r.inspector == nil || title.Revision == "" {
-		return title, nil
-	}
-	if !r.sidecars.getLatest(title.ID).value.isKnown {
-		r.RefreshSidecars(ctx, title.ID)()
-	}
-	sidecars := r.findLatestSidecars(ctx, title, manifest)
-	restoredRevision, _, hasArchived := strings.Cut(sidecars.revision, source.ArchivedSidecarsSeparator)
-	if !sidecars.isKnown || restoredRevision == manifest.sidecarRevision {
+	revision, isKnown := r.FindSidecarRevision(ctx, title, manifest.sidecarRevision)
+	restoredRevision, _, hasArchived := strings.Cut(revision, source.ArchivedSidecarsSeparator)
+	if !isKnown || restoredRevision == manifest.sidecarRevision {
 		return title, nil
 	}
 	if hasArchived { // Tracks that were stored before their files were archived still play.
@@ -66,11 +26,11 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 		}
 		if !errors.Is(err, model.ErrNotFound) {
 			return restored, err
-		} else if sidecars.revision == manifest.sidecarRevision {
+		} else if revision == manifest.sidecarRevision {
 			return title, nil
 		}
 	}
-	return r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(sidecars.revision, r.config.Profile))
+	return r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(revision, r.config.Profile))
 }
 
 // findStoredSubtitleVersion is FindSubtitleVersion without a probe. It returns title if that has no manifest.
@@ -108,16 +68,4 @@ func (m Manifest) ReplaceSubtitles(version segment.TitleRef, replacement Manifes
 		}
 	}
 	return m
-}
-
-func (r *Resolver) loadSidecars(ctx context.Context, id string, previous sidecarStatus) (sidecarStatus, error) {
-	name, err := decodeTitleID(id)
-	if err != nil {
-		return sidecarStatus{}, err
-	}
-	revision, err := r.inspector.GetSidecarRevision(ctx, name)
-	if previous.isRecorded != nil && previous.revision == revision {
-		return previous, err
-	}
-	return sidecarStatus{revision: revision, isKnown: true, isRecorded: new(atomic.Bool)}, err
 }

@@ -7,13 +7,10 @@ import (
 	"errors"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
+	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -31,62 +28,39 @@ type Manifest struct {
 	sidecarRevision string
 }
 
-// manifestKey identifies the content of a manifest. After a restore of the store, another probe can have the same key.
-type manifestKey struct {
-	segment.Key
-	resetCount uint64
-}
-
-// Config holds the collaborators of a Resolver.
-type Config struct {
-	Catalog source.Catalog
-	// Profile is the encoding profile of the cluster's workers.
-	Profile string
-	View    *storeview.View
-	Store   provenance.Store
-}
-
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	config Config
-	// describer and inspector are config.Catalog, or nil if it is not one.
-	describer source.Describer
-	inspector source.Inspector
-	mounts    *mountMemory
-	statuses  *poller[sourceStatus]
-	sidecars  *poller[sidecarStatus]
-	manifests *otter.Cache[manifestKey, Manifest]
-	reviews   *otter.Cache[segment.TitleVersion, reviewAttempt]
-
-	guard              *provenance.Guard
-	audits             singleflight.Group
-	markerUpdates      *semaphore.Weighted
-	missingTitleAudits *rate.Limiter
-	lifetime           context.Context
-	endLifetime        context.CancelFunc
+	*sourcestate.Tracker
+	config sourcestate.Config
+	// describer is config.Catalog, or nil if it is not one.
+	describer   source.Describer
+	manifests   *otter.Cache[sourcestate.ObjectKey, Manifest]
+	reviews     *otter.Cache[segment.TitleVersion, reviewAttempt]
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // NewResolver returns a resolver. The caller must Close it.
-func NewResolver(config Config) *Resolver {
+func NewResolver(config sourcestate.Config) *Resolver {
 	r := &Resolver{
-		config: config, reviews: newReviewCache(), markerUpdates: semaphore.NewWeighted(maxMarkerUpdates),
-		missingTitleAudits: rate.NewLimiter(missingTitleAuditRate, missingTitleAuditBurst),
-		guard: provenance.NewGuard(provenance.Config{
-			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile,
-		}),
-		manifests: otter.Must(&otter.Options[manifestKey, Manifest]{
+		config: config, reviews: newReviewCache(),
+		manifests: otter.Must(&otter.Options[sourcestate.ObjectKey, Manifest]{
 			MaximumWeight: manifestCacheBytes,
-			Weigher:       func(_ manifestKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
+			Weigher:       func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
 		}),
 	}
 	r.describer, _ = config.Catalog.(source.Describer)
-	r.inspector, _ = config.Catalog.(source.Inspector)
-	r.mounts = newMountMemory(config.Catalog)
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
-	r.watchMountLog()
-	r.statuses, r.sidecars = newPoller(r.lifetime, r.loadMountedStatus), newPoller(r.lifetime, r.loadSidecars)
-	r.statuses.onLoad, r.statuses.isFound = r.startAudit, sourceStatus.hasTitle
-	r.sidecars.isFound = func(sidecars sidecarStatus) bool { return sidecars.isKnown }
+	r.Tracker = sourcestate.NewTracker(r.lifetime, config, sourcestate.Versions{
+		SkipEndedGenerations: r.skipEndedGenerations, FindSurvivingVersion: r.findSurvivingVersion,
+		GetOrigin: func(ctx context.Context, id string, version segment.TitleVersion, onMissing func() error) (segment.Origin, error) {
+			manifest, err := r.GetManifest(ctx, id, version, onMissing)
+			if err != nil {
+				return segment.Origin{}, err
+			}
+			return manifest.Origin, nil
+		},
+	})
 	return r
 }
 
@@ -96,7 +70,7 @@ func (r *Resolver) Close() { r.endLifetime() }
 // FindCurrentVersion returns the first generation of the source's revision that was neither purged nor
 // superseded. While the source is unreachable it returns the last known version, whose Revision can be empty.
 func (r *Resolver) FindCurrentVersion(ctx context.Context, id string) (segment.TitleRef, error) {
-	return r.resolveStatus(ctx, id, r.lookUpStatus(ctx, id))
+	return r.resolveStatus(ctx, id, r.LookUpStatus(ctx, id))
 }
 
 // RequireCurrentVersion is FindCurrentVersion for a version that is about to be
@@ -115,9 +89,9 @@ func (r *Resolver) RequireCurrentVersion(ctx context.Context, id string, version
 	// Another gateway may have seen a change first.
 	r.InvalidateRevision(id)
 	waitForSidecars := r.RefreshSidecars(ctx, id)
-	status := r.statuses.reloadValue(ctx, id, sourceTimeout)
-	if current, err = r.resolveStatus(ctx, id, status); cmp.Or(err, status.err) != nil {
-		return current, cmp.Or(err, status.err)
+	status := r.ReloadStatus(ctx, id)
+	if current, err = r.resolveStatus(ctx, id, status); cmp.Or(err, status.Err) != nil {
+		return current, cmp.Or(err, status.Err)
 	}
 	waitForSidecars()
 	for _, candidate := range []segment.TitleRef{current, r.findStoredSubtitleVersion(ctx, current)} {
@@ -149,14 +123,14 @@ func (r *Resolver) GetManifest(
 		return Manifest{}, err
 	}
 	if r.describer != nil {
-		name, err := decodeTitleID(id)
+		name, err := sourcestate.DecodeTitleID(id)
 		if err != nil {
 			return Manifest{}, err
 		}
 		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest}, err
 	}
-	key := manifestKey{version.GetReviewKey(), r.config.View.GetResetCount()}
+	key := sourcestate.ObjectKey{Key: version.GetReviewKey(), ResetCount: r.config.View.GetResetCount()}
 	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
 		key.Index--
 	}
@@ -167,8 +141,8 @@ func (r *Resolver) GetManifest(
 	if err != nil {
 		return Manifest{}, err
 	}
-	return r.manifests.Get(ctx, key, otter.LoaderFunc[manifestKey, Manifest](
-		func(ctx context.Context, _ manifestKey) (Manifest, error) {
+	return r.manifests.Get(ctx, key, otter.LoaderFunc[sourcestate.ObjectKey, Manifest](
+		func(ctx context.Context, _ sourcestate.ObjectKey) (Manifest, error) {
 			return r.decodeManifest(ctx, id, version, object)
 		}))
 }
@@ -185,20 +159,22 @@ func (r *Resolver) decodeManifest(
 	}, nil
 }
 
-func (r *Resolver) resolveStatus(ctx context.Context, id string, status *observation[sourceStatus]) (segment.TitleRef, error) {
-	known := status.value
+func (r *Resolver) resolveStatus(
+	ctx context.Context, id string, status *sourcestate.Observation[sourcestate.Status],
+) (segment.TitleRef, error) {
+	known := status.Value
 	if r.needsStoredStatus(ctx, status) {
-		if known = r.restoreStatus(ctx, id, known); !known.hasTitle() {
-			if status = r.statuses.reloadValue(ctx, id, sourceTimeout); status.err == nil {
-				known = status.value
+		if known = r.restoreStatus(ctx, id, known); !known.HasTitle() {
+			if status = r.ReloadStatus(ctx, id); status.Err == nil {
+				known = status.Value
 			}
 		}
 	}
-	if !known.hasTitle() {
-		return segment.TitleRef{}, cmp.Or(known.notFoundErr, status.err)
+	if !known.HasTitle() {
+		return segment.TitleRef{}, cmp.Or(known.NotFoundErr, status.Err)
 	}
-	title, err := r.skipEndedGenerations(ctx, known.title)
-	if err == nil && status.err != nil {
+	title, err := r.skipEndedGenerations(ctx, known.Title)
+	if err == nil && status.Err != nil {
 		title = r.findSurvivingVersion(ctx, title)
 		err = r.RequirePresence(ctx, id, title.TitleVersion)
 	}
@@ -235,12 +211,4 @@ func (r *Resolver) findOpenGeneration(ctx context.Context, candidate segment.Tit
 
 func (r *Resolver) deriveNextGeneration(title segment.TitleRef) segment.TitleRef {
 	return segment.NewTitleRef(title.ID, title.Revision, r.config.Profile, title.Generation+1)
-}
-
-func decodeTitleID(id string) (string, error) {
-	name, err := segment.DecodeTitleID(id)
-	if err != nil {
-		return "", problem.Errorf(problem.TitleNotFound, "%w", err)
-	}
-	return name, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
@@ -38,18 +39,18 @@ func TestHungFileSystemBlocksABoundedNumberOfCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		catalog := &hungCatalog{unblock: make(chan struct{})}
 		defer close(catalog.unblock)
-		resolver := NewResolver(Config{Catalog: catalog, Profile: "profile", Store: emptyStore{}})
+		resolver := NewResolver(sourcestate.Config{Catalog: catalog, Profile: "profile", Store: emptyStore{}})
 		defer resolver.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 2*sourceTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*sourcestate.SourceTimeout)
 		defer cancel()
 		var requests sync.WaitGroup
-		for number := range 2 * maxSourceCalls {
+		for number := range 2 * sourcestate.MaxSourceCalls {
 			requests.Go(func() {
 				_, err := resolver.FindCurrentVersion(ctx, segment.EncodeTitleID(strconv.Itoa(number)))
 				assert.Equal(t, problem.Busy, problem.GetCode(err))
 			})
 		}
 		requests.Wait()
-		assert.EqualValues(t, maxSourceCalls, catalog.callCount.Load())
+		assert.EqualValues(t, sourcestate.MaxSourceCalls, catalog.callCount.Load())
 	})
 }

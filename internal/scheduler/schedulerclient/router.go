@@ -15,6 +15,7 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/rendezvous"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
@@ -209,7 +210,7 @@ func (r *Router) findOwnerLocked(titleHash uint64) *scheduler {
 	var highestWeight uint64
 	highestAvailability := refusing
 	for _, scheduler := range r.schedulers {
-		weight := ComputeRendezvousWeight(scheduler.nameHash, titleHash)
+		weight := rendezvous.ComputeWeight(scheduler.nameHash, titleHash)
 		if scheduler.availability > highestAvailability || scheduler.availability == highestAvailability && weight >= highestWeight {
 			owner, highestWeight, highestAvailability = scheduler, weight, scheduler.availability
 		}

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/rendezvous"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -34,7 +34,7 @@ func newMemberList(ownAddress string, addresses []string, maxDirectCount int) *m
 	for _, address := range addresses {
 		hash := segment.HashTitle(address)
 		list.byAddress[address] = member{hash: hash, nextHop: address}
-		if group, weight := hash%groupCount, schedulerclient.ComputeRendezvousWeight(hash, ownHash); weight >= relayWeights[group] {
+		if group, weight := hash%groupCount, rendezvous.ComputeWeight(hash, ownHash); weight >= relayWeights[group] {
 			relays[group], relayWeights[group] = address, weight
 		}
 	}
@@ -50,7 +50,7 @@ func newMemberList(ownAddress string, addresses []string, maxDirectCount int) *m
 func (l *memberList) findOwner(id sealed.SliceID, excluded []string) (owner string) {
 	var maxWeight uint64
 	for address, listed := range l.byAddress {
-		weight := schedulerclient.ComputeRendezvousWeight(listed.hash, binary.BigEndian.Uint64(id[:]))
+		weight := rendezvous.ComputeWeight(listed.hash, binary.BigEndian.Uint64(id[:]))
 		if weight >= maxWeight && !slices.Contains(excluded, address) {
 			owner, maxWeight = address, weight
 		}

@@ -59,6 +59,12 @@ type Audit struct {
 	SealedCounts map[string]map[segment.TitleVersion]int64 `json:"-"`
 }
 
+// CountSealedSegments returns the number of readable objects of the version of usage under the key keyID.
+func (a Audit) CountSealedSegments(keyID string, usage *storepb.TitleUsage) int64 {
+	title, _ := segment.DecodeTitleVersion(usage.Title) // No audit has the zero version.
+	return a.SealedCounts[keyID][title]
+}
+
 // TitleSet is a set of title versions.
 type TitleSet map[segment.TitleVersion]bool
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/rendezvous"
 )
 
 // All thresholds are relative to other workers. Fixed ones make a loaded cluster
@@ -41,7 +41,7 @@ func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) *worker {
 	var first, second *worker
 	var firstWeight, secondWeight uint64
 	for _, candidate := range p.workers {
-		switch weight := schedulerclient.ComputeRendezvousWeight(candidate.addressHash, routingHash); {
+		switch weight := rendezvous.ComputeWeight(candidate.addressHash, routingHash); {
 		case weight < secondWeight || !candidate.isReachable() || slices.Contains(excluded, candidate):
 		case weight < firstWeight:
 			second, secondWeight = candidate, weight

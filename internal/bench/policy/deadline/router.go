@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/rendezvous"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
@@ -99,7 +100,7 @@ func (r *router) findOwner(titleHash uint64) *schedulerState {
 	owner, highestWeight := &r.schedulerStates[0], uint64(0)
 	for index := range r.schedulerStates {
 		if candidate := &r.schedulerStates[index]; candidate.scheduler != nil {
-			if weight := schedulerclient.ComputeRendezvousWeight(candidate.scheduler.nameHash, titleHash); weight >= highestWeight {
+			if weight := rendezvous.ComputeWeight(candidate.scheduler.nameHash, titleHash); weight >= highestWeight {
 				owner, highestWeight = candidate, weight
 			}
 		}

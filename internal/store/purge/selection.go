@@ -1,4 +1,5 @@
-package main
+// Package purge selects the title versions that a purge deletes, and reports what it cannot be certain of.
+package purge
 
 import (
 	"context"
@@ -10,18 +11,26 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/credential/keycheck"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 )
 
-// titleSelection is what the arguments and flags of a purge select.
-type titleSelection struct {
-	titles []*storepb.TitleUsage
-	// coldVersions holds those of titles that the index lacks, or holds as retired.
-	coldVersions []*storepb.TitleUsage
-	// unknownIDs holds the arguments that name neither a stored or purged title nor a directory of stored ones.
-	unknownIDs []string
+// Conditions holds the flags that narrow a purge. Its zero value excludes no title.
+type Conditions struct {
+	UnwatchedFor      time.Duration
+	SelectsUnreadable bool
+	SegmentKeyID      string
+}
+
+// Selection is what the arguments and flags of a purge select.
+type Selection struct {
+	Titles []*storepb.TitleUsage
+	// ColdVersions holds those of titles that the index lacks, or holds as retired.
+	ColdVersions []*storepb.TitleUsage
+	// UnknownIDs holds the arguments that name neither a stored or purged title nor a directory of stored ones.
+	UnknownIDs []string
 	// namedIDs holds the stored, purged and unknown titles that the arguments name, and the titles below their directories.
 	namedIDs []string
 	// unnamedTitles have no recorded ID, and may be below a directory among the arguments.
@@ -32,14 +41,14 @@ type titleSelection struct {
 	unnamedColdVersions []*storepb.TitleUsage
 	// uninspectedTitles may meet the conditions of the flags, but have segments that could not be read.
 	uninspectedTitles []*storepb.TitleUsage
-	// pinnedCount title versions were skipped because they are pinned, and possiblyPinnedCount because they have no recorded ID.
-	pinnedCount, possiblyPinnedCount int
+	// PinnedCount title versions were skipped because they are pinned, and PossiblyPinnedCount because they have no recorded ID.
+	PinnedCount, PossiblyPinnedCount int
 }
 
-// checkComplete fails unless the selection is certain to hold all that the arguments and flags select.
-func (s titleSelection) checkComplete() error {
+// CheckComplete fails unless the selection is certain to hold all that the arguments and flags select.
+func (s Selection) CheckComplete() error {
 	var names []string
-	for _, id := range s.unknownIDs {
+	for _, id := range s.UnknownIDs {
 		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
 		names = append(names, fmt.Sprintf("%q", name))
 	}
@@ -49,60 +58,61 @@ func (s titleSelection) checkComplete() error {
 	}
 	if len(s.unnamedTitles) > 0 {
 		errs = append(errs, fmt.Errorf("skipped title versions that may be in the directory, but whose names the store has not "+
-			"recorded: %s; purge each title of the directory by its name", formatTitleList(s.unnamedTitles)))
+			"recorded: %s; purge each title of the directory by its name", FormatTitleList(s.unnamedTitles)))
 	}
 	if len(s.unnamedColdVersions) > 0 {
 		errs = append(errs, fmt.Errorf("the cold tier has packs that may be of the directory, but that the index lacks, as after a "+
 			"restore, and that record no name: %s; purge or play their titles by name, or add --unnamed-packs to delete all of them",
-			formatTitleList(s.unnamedColdVersions)))
+			FormatTitleList(s.unnamedColdVersions)))
 	}
 	if len(s.uninspectedTitles) > 0 {
 		errs = append(errs, fmt.Errorf("skipped titles with segments that could not be read: %s; "+
-			"repeat the command once `playhead verify` can read them, or purge them by name", formatTitleList(s.uninspectedTitles)))
+			"repeat the command once `playhead verify` can read them, or purge them by name", FormatTitleList(s.uninspectedTitles)))
 	}
 	return errors.Join(errs...)
 }
 
-// hasConditions reports whether flags narrow the selection.
-func (o *purgeOptions) hasConditions() bool {
-	return o.unwatchedFor >= time.Microsecond || o.selectsUnreadable || o.segmentKeyID != ""
+// HasConditions reports whether c narrows the selection.
+func (c Conditions) HasConditions() bool {
+	return c.UnwatchedFor >= time.Microsecond || c.SelectsUnreadable || c.SegmentKeyID != ""
 }
 
-func (o *purgeOptions) selectTitles(
+// SelectTitles returns those versions of the titles or directories ids, or of all titles, that meet c.
+func (c Conditions) SelectTitles(
 	ctx context.Context, store *admin.Client, ids []string,
-) (selection titleSelection, err error) {
-	selector := &storepb.TitleSelector{MinUnwatchedUs: o.unwatchedFor.Microseconds()}
+) (selection Selection, err error) {
+	selector := &storepb.TitleSelector{MinUnwatchedUs: c.UnwatchedFor.Microseconds()}
 	if len(ids) > 0 {
-		selector.TitleIds, err = selection.expandIDs(ctx, store, ids)
-		if selection.namedIDs = slices.Concat(selector.TitleIds, selection.unknownIDs); err != nil || len(selector.TitleIds) == 0 {
+		selector.TitleIds, err = selection.ExpandIDs(ctx, store, ids)
+		if selection.namedIDs = slices.Concat(selector.TitleIds, selection.UnknownIDs); err != nil || len(selector.TitleIds) == 0 {
 			return selection, err
 		}
 	}
 	selector.TitleIds = failpoint.ChooseValue(failpoint.PurgeOfAllTitles, selector.TitleIds, nil)
-	if o.selectsUnreadable {
-		selection.titles, selection.uninspectedTitles, err = store.ListDestroyedTitles(ctx, selector)
+	if c.SelectsUnreadable {
+		selection.Titles, selection.uninspectedTitles, err = store.ListDestroyedTitles(ctx, selector)
 	} else {
-		selection.titles, err = store.ListTitles(ctx, selector)
+		selection.Titles, err = store.ListTitles(ctx, selector)
 	}
-	selection.titles = slices.DeleteFunc(selection.titles, isKeyCheckLog)
+	selection.Titles = slices.DeleteFunc(selection.Titles, isKeyCheckLog)
 	selection.uninspectedTitles = slices.DeleteFunc(selection.uninspectedTitles, isKeyCheckLog)
-	if err == nil && o.segmentKeyID != "" && len(selection.titles) > 0 {
-		err = selection.keepTitlesOfKey(ctx, store, selector.TitleIds, strings.ToLower(o.segmentKeyID))
+	if err == nil && c.SegmentKeyID != "" && len(selection.Titles) > 0 {
+		err = selection.keepTitlesOfKey(ctx, store, selector.TitleIds, strings.ToLower(c.SegmentKeyID))
 	}
-	if err == nil && o.segmentKeyID != "" && o.unwatchedFor > 0 {
+	if err == nil && c.SegmentKeyID != "" && c.UnwatchedFor > 0 {
 		err = selection.keepListedTitles(ctx, store, selector) // The audit can take hours, in which a title may be watched.
 	}
-	if err == nil && o.unwatchedFor > 0 {
+	if err == nil && c.UnwatchedFor > 0 {
 		err = selection.excludePinnedTitles(ctx, store)
 	}
 	return selection, err
 }
 
 // keepTitlesOfKey audits the titles ids, or all titles, and keeps those with a segment under the key keyID.
-func (s *titleSelection) keepTitlesOfKey(ctx context.Context, store *admin.Client, ids []string, keyID string) error {
+func (s *Selection) keepTitlesOfKey(ctx context.Context, store *admin.Client, ids []string, keyID string) error {
 	audit, err := store.Verify(ctx, &storepb.TitleSelector{TitleIds: ids}, 1)
-	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool {
-		hasKey := countSealedSegments(audit, keyID, title) > 0
+	s.Titles = slices.DeleteFunc(s.Titles, func(title *storepb.TitleUsage) bool {
+		hasKey := audit.CountSealedSegments(keyID, title) > 0
 		if !hasKey && audit.UnknownKeyTitles.Contains(title) {
 			s.uninspectedTitles = append(s.uninspectedTitles, title)
 		}
@@ -112,16 +122,16 @@ func (s *titleSelection) keepTitlesOfKey(ctx context.Context, store *admin.Clien
 }
 
 // keepListedTitles keeps the titles that selector still selects.
-func (s *titleSelection) keepListedTitles(ctx context.Context, store *admin.Client, selector *storepb.TitleSelector) error {
+func (s *Selection) keepListedTitles(ctx context.Context, store *admin.Client, selector *storepb.TitleSelector) error {
 	listed, err := store.ListTitles(ctx, selector)
 	isListed := newVersionSet(listed)
-	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool { return !isListed[string(title.Title)] })
+	s.Titles = slices.DeleteFunc(s.Titles, func(title *storepb.TitleUsage) bool { return !isListed[string(title.Title)] })
 	return err
 }
 
-// addColdVersions adds the versions of namedIDs, and those below directoryPrefixes, that only the cold tier has.
+// AddColdVersions adds the versions of namedIDs, and those below directoryPrefixes, that only the cold tier has.
 // With includesUnnamed, it adds unnamedColdVersions too. After a failure, it can be called again.
-func (s *titleSelection) addColdVersions(ctx context.Context, store *admin.Client, includesUnnamed bool) error {
+func (s *Selection) AddColdVersions(ctx context.Context, store *admin.Client, includesUnnamed bool) error {
 	versions, err := store.ListColdVersions(ctx, s.namedIDs)
 	if s.addVersions(versions); err != nil || len(s.directoryPrefixes) == 0 {
 		return err
@@ -152,7 +162,7 @@ func (s *titleSelection) addColdVersions(ctx context.Context, store *admin.Clien
 		return slices.ContainsFunc(s.directoryPrefixes, func(prefix string) bool { return strings.HasPrefix(id, prefix) })
 	}
 	switch {
-	case len(s.unknownIDs) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(ids)), isBelowDirectory):
+	case len(s.UnknownIDs) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(ids)), isBelowDirectory):
 		// Every argument is a title.
 	case includesUnnamed:
 		s.addVersions(unnamed)
@@ -162,15 +172,15 @@ func (s *titleSelection) addColdVersions(ctx context.Context, store *admin.Clien
 	return nil
 }
 
-// addVersions adds those of versions that titles lacks to titles and coldVersions.
-func (s *titleSelection) addVersions(versions []*storepb.TitleUsage) {
-	isSelected := newVersionSet(s.titles)
+// addVersions adds those of versions that titles lacks to titles and ColdVersions.
+func (s *Selection) addVersions(versions []*storepb.TitleUsage) {
+	isSelected := newVersionSet(s.Titles)
 	for _, title := range versions {
-		s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(id string) bool {
+		s.UnknownIDs = slices.DeleteFunc(s.UnknownIDs, func(id string) bool {
 			return id == title.TitleId || strings.HasPrefix(title.TitleId, formatDirectoryPrefix(id))
 		})
 		if !isSelected[string(title.Title)] {
-			s.titles, s.coldVersions = append(s.titles, title), append(s.coldVersions, title)
+			s.Titles, s.ColdVersions = append(s.Titles, title), append(s.ColdVersions, title)
 		}
 	}
 }
@@ -185,18 +195,18 @@ func newVersionSet(titles []*storepb.TitleUsage) map[string]bool {
 }
 
 // excludePinnedTitles also excludes the versions without an ID, if they may be pinned.
-func (s *titleSelection) excludePinnedTitles(ctx context.Context, store *admin.Client) error {
+func (s *Selection) excludePinnedTitles(ctx context.Context, store *admin.Client) error {
 	policy, err := store.GetRetentionPolicy(ctx)
 	if err != nil || len(policy.PinnedIds) == 0 {
 		return err
 	}
 	pins := admin.NewPinSet(policy)
-	s.titles = slices.DeleteFunc(s.titles, func(title *storepb.TitleUsage) bool {
+	s.Titles = slices.DeleteFunc(s.Titles, func(title *storepb.TitleUsage) bool {
 		switch {
 		case title.TitleId == "":
-			s.possiblyPinnedCount++
+			s.PossiblyPinnedCount++
 		case pins.Contains(title.TitleId):
-			s.pinnedCount++
+			s.PinnedCount++
 		default:
 			return false
 		}
@@ -205,8 +215,8 @@ func (s *titleSelection) excludePinnedTitles(ctx context.Context, store *admin.C
 	return nil
 }
 
-// expandIDs returns the stored or purged titles that are among ids, or below those of ids that are no stored title.
-func (s *titleSelection) expandIDs(ctx context.Context, store *admin.Client, ids []string) ([]string, error) {
+// ExpandIDs returns the stored or purged titles that are among ids, or below those of ids that are no stored title.
+func (s *Selection) ExpandIDs(ctx context.Context, store *admin.Client, ids []string) ([]string, error) {
 	titles, err := store.ListTitles(ctx, &storepb.TitleSelector{TitleIds: ids})
 	if err != nil {
 		return nil, err
@@ -233,7 +243,7 @@ func (s *titleSelection) expandIDs(ctx context.Context, store *admin.Client, ids
 func formatDirectoryPrefix(id string) string { return id + segment.EncodeTitleID("/") }
 
 // expandDirectories adds to isKnown the purged titles of selector, and the stored titles below its prefixes.
-func (s *titleSelection) expandDirectories(
+func (s *Selection) expandDirectories(
 	ctx context.Context, store *admin.Client, selector *storepb.TitleSelector, isKnown map[string]bool,
 ) error {
 	purgedIDs, err := store.FindPurgedTitles(ctx, selector)
@@ -260,7 +270,7 @@ func (s *titleSelection) expandDirectories(
 			s.unnamedTitles = unnamed
 		}
 		if !isDirectory && !isKnown[id] {
-			s.unknownIDs = append(s.unknownIDs, id)
+			s.UnknownIDs = append(s.UnknownIDs, id)
 		}
 	}
 	// A version without an ID is no longer unnamed if its hash is that of a known title.
@@ -273,4 +283,10 @@ func (s *titleSelection) expandDirectories(
 		return isKnownHash[title.TitleHash]
 	})
 	return err
+}
+
+// isKeyCheckLog reports whether usage is that of a log of the cluster, which no selection includes.
+func isKeyCheckLog(usage *storepb.TitleUsage) bool {
+	title, err := segment.DecodeTitleVersion(usage.Title)
+	return err == nil && keycheck.IsLogTitle(title)
 }

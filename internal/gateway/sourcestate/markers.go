@@ -1,4 +1,4 @@
-package titles
+package sourcestate
 
 import (
 	"context"
@@ -38,26 +38,26 @@ type excessMarker struct {
 
 // startAudit brings what the store says about title id up to date with status, the latest, in
 // the background. The next refresh of the status repeats an audit that failed or was skipped.
-func (r *Resolver) startAudit(id string, status sourceStatus) {
-	if r.describer != nil || status.isUnrecorded == nil {
+func (t *Tracker) startAudit(id string, status Status) {
+	if t.describer != nil || status.isUnrecorded == nil {
 		return
 	}
-	if !status.hasTitle() {
-		if !status.wasPresent && !r.missingTitleAudits.Allow() {
+	if !status.HasTitle() {
+		if !status.wasPresent && !t.missingTitleAudits.Allow() {
 			return
 		}
 		status.isUnrecorded.Store(true) // Another gateway may have seen the title since the last audit.
 	}
-	r.audits.DoChan(id, func() (any, error) {
-		ctx, cancel := context.WithTimeout(r.lifetime, auditTimeout)
+	t.audits.DoChan(id, func() (any, error) {
+		ctx, cancel := context.WithTimeout(t.lifetime, auditTimeout)
 		defer cancel()
 		for {
 			// The audits of one title are sequential, so that an earlier status cannot undo the markers of a later one.
-			audited := r.statuses.getLatest(id)
-			if audited.err != nil || audited.value.isUnrecorded == nil {
-				return nil, audited.err
+			audited := t.statuses.getLatest(id)
+			if audited.Err != nil || audited.Value.isUnrecorded == nil {
+				return nil, audited.Err
 			}
-			if err := r.auditTitle(ctx, id, audited); r.statuses.getLatest(id).value.isUnrecorded == audited.value.isUnrecorded {
+			if err := t.auditTitle(ctx, id, audited); t.statuses.getLatest(id).Value.isUnrecorded == audited.Value.isUnrecorded {
 				return nil, err
 			}
 		}
@@ -65,63 +65,63 @@ func (r *Resolver) startAudit(id string, status sourceStatus) {
 }
 
 // auditTitle lists the title's versions only if the source may have changed, because that is too costly for every play.
-func (r *Resolver) auditTitle(ctx context.Context, id string, status *observation[sourceStatus]) error {
-	if !status.value.hasTitle() {
-		return r.updateMarkers(ctx, id, nil, status)
+func (t *Tracker) auditTitle(ctx context.Context, id string, status *Observation[Status]) error {
+	if !status.Value.HasTitle() {
+		return t.updateMarkers(ctx, id, nil, status)
 	}
-	current, err := r.skipEndedGenerations(ctx, status.value.title)
+	current, err := t.versions.SkipEndedGenerations(ctx, status.Value.Title)
 	if err != nil {
 		return err
 	}
-	title := r.config.View.AcquireTitle(id, current.TitleVersion)
+	title := t.config.View.AcquireTitle(id, current.TitleVersion)
 	defer title.Release()
 	isProbed := title.IsReady(segment.TrackManifest, 0)
 	if isProbed {
-		r.audits.DoChan(id+" "+current.Revision, func() (any, error) { return nil, r.guard.CheckTitle(r.lifetime, current) })
+		t.audits.DoChan(id+" "+current.Revision, func() (any, error) { return nil, t.guard.CheckTitle(t.lifetime, current) })
 	}
 	if !isProbed || isMarked(title, segment.TrackDeletions) || isMarked(title, segment.TrackReplacements) {
-		status.value.isUnrecorded.Store(true)
+		status.Value.isUnrecorded.Store(true)
 	}
 	if !isProbed {
-		if err := r.markerUpdates.Acquire(ctx, 1); err != nil {
+		if err := t.markerUpdates.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		current = r.findSurvivingVersion(ctx, current)
-		r.markerUpdates.Release(1)
+		current = t.versions.FindSurvivingVersion(ctx, current)
+		t.markerUpdates.Release(1)
 	}
-	return r.updateMarkers(ctx, id, &current.TitleVersion, status)
+	return t.updateMarkers(ctx, id, &current.TitleVersion, status)
 }
 
 // updateMarkers marks every probed version of title id but current as replaced or, if current is nil, all as deleted.
-func (r *Resolver) updateMarkers(
-	ctx context.Context, id string, current *segment.TitleVersion, status *observation[sourceStatus],
+func (t *Tracker) updateMarkers(
+	ctx context.Context, id string, current *segment.TitleVersion, status *Observation[Status],
 ) error {
-	isUnrecorded := status.value.isUnrecorded
+	isUnrecorded := status.Value.isUnrecorded
 	if !isUnrecorded.Load() {
 		return nil
 	}
-	if err := r.markerUpdates.Acquire(ctx, 1); err != nil {
+	if err := t.markerUpdates.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	entries, err := r.config.Store.ListEntries(ctx, id)
-	r.markerUpdates.Release(1)
+	entries, err := t.config.Store.ListEntries(ctx, id)
+	t.markerUpdates.Release(1)
 	if err != nil {
 		return err
 	}
-	markers := listMissingMarkers(countEntries(entries), current)
+	markers := listMissingMarkers(CountEntries(entries), current)
 	if len(markers) > 0 {
-		if status = r.statuses.confirmValue(ctx, id, status); status.err != nil || status.value.isUnrecorded != isUnrecorded {
-			return status.err
+		if status = t.statuses.confirmValue(ctx, id, status); status.Err != nil || status.Value.isUnrecorded != isUnrecorded {
+			return status.Err
 		}
 	}
 	for _, key := range markers {
-		err = errors.Join(err, r.addMarker(ctx, key, status.value))
+		err = errors.Join(err, t.addMarker(ctx, key, status.Value))
 	}
 	isUnrecorded.Store(err != nil)
 	return err
 }
 
-// listMissingMarkers returns the keys that updateMarkers must add to a title with counts, the result of countEntries.
+// listMissingMarkers returns the keys that updateMarkers must add to a title with counts, the result of CountEntries.
 // Replacements come first: a version that is no longer marked as deleted must not pass for the current one meanwhile.
 func listMissingMarkers(counts map[segment.Key]uint32, current *segment.TitleVersion) []segment.Key {
 	var replacements, deletions []segment.Key
@@ -140,8 +140,8 @@ func listMissingMarkers(counts map[segment.Key]uint32, current *segment.TitleVer
 	return append(replacements, deletions...)
 }
 
-// countEntries returns the number of entries in each track, by the key of its index 0.
-func countEntries(entries []model.Entry) map[segment.Key]uint32 {
+// CountEntries returns the number of entries in each track, by the key of its index 0.
+func CountEntries(entries []model.Entry) map[segment.Key]uint32 {
 	counts := map[segment.Key]uint32{}
 	for _, entry := range entries {
 		counts[entry.Key.Title.Key(entry.Key.Track, 0)]++
@@ -150,20 +150,20 @@ func countEntries(entries []model.Entry) map[segment.Key]uint32 {
 }
 
 // recordDeletion marks a probed version as deleted before a request for it is refused.
-func (r *Resolver) recordDeletion(ctx context.Context, id string, version segment.TitleVersion, status sourceStatus) {
+func (t *Tracker) recordDeletion(ctx context.Context, id string, version segment.TitleVersion, status Status) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	title := r.config.View.AcquireTitle(id, version)
+	title := t.config.View.AcquireTitle(id, version)
 	defer title.Release()
 	if title.WaitUntilSynchronized(ctx) != nil || !title.IsReady(segment.TrackManifest, 0) {
 		return
 	}
 	if count := countMarkers(title, segment.TrackDeletions); count%2 == 0 {
-		_ = r.addMarker(ctx, version.Key(segment.TrackDeletions, count), status) // The next call retries.
+		_ = t.addMarker(ctx, version.Key(segment.TrackDeletions, count), status) // The next call retries.
 	}
 }
 
-func (r *Resolver) addMarker(ctx context.Context, key segment.Key, status sourceStatus) error {
+func (t *Tracker) addMarker(ctx context.Context, key segment.Key, status Status) error {
 	isExcess, track := key.Index >= maxMarkerCount && key.Index%2 == 0, key.Title.Key(key.Track, 0)
 	stored, _ := status.excessMarkerTracks.Load(track)
 	previous, _ := stored.(excessMarker)
@@ -171,7 +171,7 @@ func (r *Resolver) addMarker(ctx context.Context, key segment.Key, status source
 		return fmt.Errorf("marker %s exceeds the limit of %d", key, maxMarkerCount)
 	}
 	content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
-	_, _, err := r.config.Store.PublishContent(ctx, key, content)
+	_, _, err := t.config.Store.PublishContent(ctx, key, content)
 	if err == nil && isExcess {
 		status.excessMarkerTracks.Store(track, excessMarker{time.Now(), max(firstRemarkDelay, 2*previous.remarkDelay)})
 	}
@@ -179,18 +179,18 @@ func (r *Resolver) addMarker(ctx context.Context, key segment.Key, status source
 }
 
 // readMarker reports whether a version of title id is marked in track.
-func (r *Resolver) readMarker(ctx context.Context, id string, version segment.TitleVersion, track segment.Track) (bool, error) {
+func (t *Tracker) readMarker(ctx context.Context, id string, version segment.TitleVersion, track segment.Track) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	title := r.config.View.AcquireTitle(id, version)
+	title := t.config.View.AcquireTitle(id, version)
 	defer title.Release()
 	err := title.WaitUntilSynchronized(ctx)
 	return isMarked(title, track), err
 }
 
-// hasMarker is readMarker for a caller that needs no answer from an unreachable store.
-func (r *Resolver) hasMarker(ctx context.Context, id string, version segment.TitleVersion, track segment.Track) bool {
-	isFound, _ := r.readMarker(ctx, id, version, track)
+// HasMarker is readMarker for a caller that needs no answer from an unreachable store.
+func (t *Tracker) HasMarker(ctx context.Context, id string, version segment.TitleVersion, track segment.Track) bool {
+	isFound, _ := t.readMarker(ctx, id, version, track)
 	return isFound
 }
 

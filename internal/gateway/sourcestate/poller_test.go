@@ -1,4 +1,4 @@
-package titles
+package sourcestate
 
 import (
 	"context"
@@ -32,25 +32,25 @@ func TestPollerQueuesNoBackgroundLoadBehindOthers(t *testing.T) {
 			time.Sleep(time.Second)
 			return callCount.Add(1), nil
 		})
-		for number := range 4 * maxSourceCalls {
+		for number := range 4 * MaxSourceCalls {
 			polled.reloadValue(t.Context(), strconv.Itoa(number), 0)
 		}
-		require.NoError(t, polled.reloadValue(t.Context(), "awaited", sourceTimeout).err)
-		time.Sleep(sourceTimeout)
-		require.EqualValues(t, maxSourceCalls+1, callCount.Load())
+		require.NoError(t, polled.reloadValue(t.Context(), "awaited", SourceTimeout).Err)
+		time.Sleep(SourceTimeout)
+		require.EqualValues(t, MaxSourceCalls+1, callCount.Load())
 	})
 }
 
 // newSaturatedPoller returns a poller whose loads take 1 s, and that has found only the title "known".
-// Loads of missing titles fill its queue for longer than sourceTimeout.
+// Loads of missing titles fill its queue for longer than SourceTimeout.
 func newSaturatedPoller(t *testing.T) *poller[bool] {
 	polled := newPoller(t.Context(), func(ctx context.Context, id string, _ bool) (bool, error) {
 		return id == "known" || id == "new", wait.Sleep(ctx, time.Second)
 	})
 	polled.isFound = func(exists bool) bool { return exists }
-	require.True(t, polled.reloadValue(t.Context(), "known", sourceTimeout).value)
-	for number := range 8 * maxSourceCalls {
-		go polled.reloadValue(t.Context(), strconv.Itoa(number), sourceTimeout)
+	require.True(t, polled.reloadValue(t.Context(), "known", SourceTimeout).Value)
+	for number := range 8 * MaxSourceCalls {
+		go polled.reloadValue(t.Context(), strconv.Itoa(number), SourceTimeout)
 	}
 	synctest.Wait()
 	return polled
@@ -58,7 +58,7 @@ func newSaturatedPoller(t *testing.T) *poller[bool] {
 
 func TestUnknownTitlesDelayNoLoadOfAFoundTitle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.NoError(t, newSaturatedPoller(t).reloadValue(t.Context(), "known", 2*time.Second).err)
+		require.NoError(t, newSaturatedPoller(t).reloadValue(t.Context(), "known", 2*time.Second).Err)
 	})
 }
 
@@ -67,7 +67,7 @@ func TestUnknownTitlesDelayNoFirstLoad(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			polled := newSaturatedPoller(t)
 			time.Sleep(time.Millisecond) // A load that gets the first free permit would otherwise end together with its timeout.
-			require.NoError(t, polled.reloadValue(storeview.WithFlow(t.Context(), flow), "new", 2*time.Second).err)
+			require.NoError(t, polled.reloadValue(storeview.WithFlow(t.Context(), flow), "new", 2*time.Second).Err)
 		})
 	}
 }
@@ -76,10 +76,10 @@ func TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient(t *testing.T) {
 	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		polled := newSaturatedPoller(t)
-		for number := range 2 * maxSourceCalls {
+		for number := range 2 * MaxSourceCalls {
 			time.AfterFunc(time.Millisecond, func() { polled.reloadValue(t.Context(), "later"+strconv.Itoa(number), time.Second) })
 		}
-		symptom = polled.reloadValue(t.Context(), "new", 3*time.Second).err
+		symptom = polled.reloadValue(t.Context(), "new", 3*time.Second).Err
 	})
 	knownbug.Expect(t, symptom)
 }

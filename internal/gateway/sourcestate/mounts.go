@@ -1,4 +1,4 @@
-package titles
+package sourcestate
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ const (
 	mountRecordFormat = 1
 	// probeWaitTimeout bounds the wait for the probe of a title whose mounts are to be recorded.
 	probeWaitTimeout = time.Minute
-	// maxMountListings leaves most of maxSourceCalls to titles that exist.
+	// maxMountListings leaves most of MaxSourceCalls to titles that exist.
 	maxMountListings = 64
 	// loggedMountsTimeout bounds the time for which another title's hung disk delays the answer for a missing title.
 	loggedMountsTimeout = 250 * time.Millisecond
@@ -51,9 +51,9 @@ type mountRecord struct {
 type titleMounts struct {
 	mounts []source.Mount
 	// recordedAs is the key of index 0 of the track that is known to agree, or nil.
-	recordedAs atomic.Pointer[manifestKey]
+	recordedAs atomic.Pointer[ObjectKey]
 	// nextRecord is the key of the first record that is not older than mounts, or nil if that is unknown.
-	nextRecord atomic.Pointer[manifestKey]
+	nextRecord atomic.Pointer[ObjectKey]
 }
 
 // mountMemory is nil for a catalog without directories.
@@ -89,78 +89,78 @@ func newMountMemory(catalog source.Catalog) *mountMemory {
 }
 
 // loadMountedStatus is loadStatus, but fails for a missing title whose disk is not mounted.
-func (r *Resolver) loadMountedStatus(ctx context.Context, id string, previous sourceStatus) (sourceStatus, error) {
-	status, err := r.loadStatus(ctx, id, previous)
-	name, nameErr := decodeTitleID(id)
-	if r.mounts == nil || err != nil || nameErr != nil {
+func (t *Tracker) loadMountedStatus(ctx context.Context, id string, previous Status) (Status, error) {
+	status, err := t.loadStatus(ctx, id, previous)
+	name, nameErr := DecodeTitleID(id)
+	if t.mounts == nil || err != nil || nameErr != nil {
 		return status, err
 	}
-	if !status.hasTitle() {
-		if status, err = r.confirmAbsence(ctx, id, name, previous, status); err != nil || !status.hasTitle() {
+	if !status.HasTitle() {
+		if status, err = t.confirmAbsence(ctx, id, name, previous, status); err != nil || !status.HasTitle() {
 			return status, err
 		}
 	}
-	r.observeMounts(ctx, name, status)
+	t.observeMounts(ctx, name, status)
 	return status, nil
 }
 
 // confirmAbsence repeats the look-up that gave status between two checks of the mounts, because they can change meanwhile.
-func (r *Resolver) confirmAbsence(ctx context.Context, id, name string, previous, status sourceStatus) (sourceStatus, error) {
-	knownMounts, knownVersion, isKnown := r.findKnownMounts(ctx, id)
-	expected, err := r.checkLoggedMounts(ctx, name)
+func (t *Tracker) confirmAbsence(ctx context.Context, id, name string, previous, status Status) (Status, error) {
+	knownMounts, knownVersion, isKnown := t.findKnownMounts(ctx, id)
+	expected, err := t.checkLoggedMounts(ctx, name)
 	if err != nil {
-		expected, err = r.readExpectedMounts(ctx, id, knownVersion)
+		expected, err = t.readExpectedMounts(ctx, id, knownVersion)
 	}
 	if isKnown {
 		expected = append(expected, knownMounts...)
-	} else if err != nil && previous.notFoundErr == nil {
+	} else if err != nil && previous.NotFoundErr == nil {
 		return status, problem.Errorf(problem.Busy, "title %q is missing, and %w: %w", id, errUnreadableMounts, err)
 	}
 	if len(expected) == 0 {
 		return status, nil
 	}
-	if err := r.mounts.inspector.CheckMounts(ctx, name, expected); err != nil {
+	if err := t.mounts.inspector.CheckMounts(ctx, name, expected); err != nil {
 		return status, err
 	}
-	if status, err = r.loadStatus(ctx, id, previous); err != nil || status.hasTitle() {
+	if status, err = t.loadStatus(ctx, id, previous); err != nil || status.HasTitle() {
 		return status, err
 	}
-	return status, r.mounts.inspector.CheckMounts(ctx, name, expected)
+	return status, t.mounts.inspector.CheckMounts(ctx, name, expected)
 }
 
 // checkLoggedMounts is listLoggedMounts, but fails unless all are mounted. name is that of the missing title.
-func (r *Resolver) checkLoggedMounts(ctx context.Context, name string) ([]source.Mount, error) {
-	logged, err := r.listLoggedMounts(ctx)
+func (t *Tracker) checkLoggedMounts(ctx context.Context, name string) ([]source.Mount, error) {
+	logged, err := t.listLoggedMounts(ctx)
 	if err != nil || len(logged) == 0 {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, loggedMountsTimeout)
 	defer cancel()
-	return logged, r.mounts.inspector.CheckMounts(ctx, name, logged)
+	return logged, t.mounts.inspector.CheckMounts(ctx, name, logged)
 }
 
 // findKnownMounts returns the mounts on which a gateway of this host last found title id, if this one has.
 // They replace all records of version, which is zero if their order is unknown.
-func (r *Resolver) findKnownMounts(
+func (t *Tracker) findKnownMounts(
 	ctx context.Context, id string,
 ) (_ []source.Mount, version segment.TitleVersion, isKnown bool) {
-	known, isKnown := r.mounts.byTitle.GetIfPresent(id)
+	known, isKnown := t.mounts.byTitle.GetIfPresent(id)
 	if !isKnown {
 		return nil, version, false
 	}
 	next := known.nextRecord.Load()
-	if next == nil || next.resetCount != r.config.View.GetResetCount() {
+	if next == nil || next.ResetCount != t.config.View.GetResetCount() {
 		return known.mounts, version, true
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	title := r.config.View.AcquireTitle(id, next.Title)
+	title := t.config.View.AcquireTitle(id, next.Title)
 	defer title.Release()
 	waitErr := title.WaitUntilSynchronized(ctx)
-	later, err := r.readMountRecords(ctx, next.Key, countMarkers(title, segment.TrackMounts))
+	later, err := t.readMountRecords(ctx, next.Key, countMarkers(title, segment.TrackMounts))
 	if cmp.Or(waitErr, err) != nil {
 		return known.mounts, version, true
-	} else if len(later) == 1 && later[0].Host == r.mounts.host {
+	} else if len(later) == 1 && later[0].Host == t.mounts.host {
 		return later[0].Mounts, next.Title, true
 	}
 	return append(joinMounts(later), known.mounts...), next.Title, true
@@ -168,14 +168,14 @@ func (r *Resolver) findKnownMounts(
 
 // adoptRecordedMounts takes the recorded mounts of version for those of title id, unless a later version exists.
 // Unlike a listing, that needs no permit and no majority of the store, and neither does the serving of version.
-func (r *Resolver) adoptRecordedMounts(ctx context.Context, id string, version segment.TitleVersion) (isAdopted bool) {
-	if _, isKnown := r.mounts.byTitle.GetIfPresent(id); isKnown {
+func (t *Tracker) adoptRecordedMounts(ctx context.Context, id string, version segment.TitleVersion) (isAdopted bool) {
+	if _, isKnown := t.mounts.byTitle.GetIfPresent(id); isKnown {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	resetCount := r.config.View.GetResetCount()
-	title := r.config.View.AcquireTitle(id, version)
+	resetCount := t.config.View.GetResetCount()
+	title := t.config.View.AcquireTitle(id, version)
 	defer title.Release()
 	if title.WaitUntilSynchronized(ctx) != nil || title.IsReady(segment.TrackSuperseded, 0) ||
 		isMarked(title, segment.TrackReplacements) {
@@ -183,22 +183,22 @@ func (r *Resolver) adoptRecordedMounts(ctx context.Context, id string, version s
 	}
 	count := countMarkers(title, segment.TrackMounts)
 	if count == 0 { // That shows a title on "/", unless version is unknown or only supplies subtitles.
-		manifest, err := r.GetManifest(ctx, id, version, func() error { return model.ErrNotFound })
+		origin, err := t.versions.GetOrigin(ctx, id, version, func() error { return model.ErrNotFound })
 		if err != nil {
 			return false
 		}
-		probed := segment.TitleRef{Revision: manifest.Origin.Revision}
+		probed := segment.TitleRef{Revision: origin.Revision}
 		if _, isSubtitleVersion := probed.GetSidecarRevision(); isSubtitleVersion {
 			return false
 		}
 	}
-	records, err := r.readMountRecords(ctx, version.Key(segment.TrackMounts, 0), count)
+	records, err := t.readMountRecords(ctx, version.Key(segment.TrackMounts, 0), count)
 	if err != nil {
 		return false
 	}
 	adopted := &titleMounts{mounts: joinMounts(records)}
-	adopted.nextRecord.Store(&manifestKey{version.Key(segment.TrackMounts, count), resetCount})
-	_, isAdopted = r.mounts.byTitle.SetIfAbsent(strings.Clone(id), adopted)
+	adopted.nextRecord.Store(&ObjectKey{version.Key(segment.TrackMounts, count), resetCount})
+	_, isAdopted = t.mounts.byTitle.SetIfAbsent(strings.Clone(id), adopted)
 	return isAdopted
 }
 
@@ -215,29 +215,29 @@ type appliedEntryLister interface {
 }
 
 // readExpectedMounts returns the recorded mounts of the versions of title id that are not replaced, deleted or excluded.
-func (r *Resolver) readExpectedMounts(
+func (t *Tracker) readExpectedMounts(
 	ctx context.Context, id string, excluded segment.TitleVersion,
 ) (expected []source.Mount, _ error) {
-	if !r.mounts.listings.TryAcquire(1) {
+	if !t.mounts.listings.TryAcquire(1) {
 		return nil, fmt.Errorf("%d other missing titles are being looked up", maxMountListings)
 	}
-	defer r.mounts.listings.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
+	defer t.mounts.listings.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, SourceTimeout/2)
 	defer cancel()
-	entries, err := r.config.Store.ListEntries(ctx, id)
-	if lister, isLister := r.config.Store.(appliedEntryLister); isLister && err != nil {
+	entries, err := t.config.Store.ListEntries(ctx, id)
+	if lister, isLister := t.config.Store.(appliedEntryLister); isLister && err != nil {
 		if applied, appliedErr := lister.ListAppliedEntries(ctx, id); appliedErr == nil {
 			entries, err = applied, nil
 		}
 	}
-	counts := countEntries(entries)
+	counts := CountEntries(entries)
 	for first, count := range counts {
 		version := first.Title
 		if first.Track != segment.TrackMounts || version == excluded ||
 			counts[version.Key(segment.TrackReplacements, 0)]%2 == 1 || counts[version.Key(segment.TrackDeletions, 0)]%2 == 1 {
 			continue
 		}
-		records, readErr := r.readMountRecords(ctx, first, count)
+		records, readErr := t.readMountRecords(ctx, first, count)
 		expected, err = append(expected, joinMounts(records)...), cmp.Or(err, readErr)
 	}
 	return expected, err
@@ -245,23 +245,23 @@ func (r *Resolver) readExpectedMounts(
 
 // readMountRecords returns this host's last record from first on, in a track of count. If it has none, it
 // returns the last one for each set of mount points, because other hosts can have other layouts.
-func (r *Resolver) readMountRecords(ctx context.Context, first segment.Key, count uint32) ([]mountRecord, error) {
+func (t *Tracker) readMountRecords(ctx context.Context, first segment.Key, count uint32) ([]mountRecord, error) {
 	var others []mountRecord
 	for ; count > first.Index; count-- {
-		record, err := r.readMountRecord(ctx, first.Title.Key(segment.TrackMounts, count-1))
+		record, err := t.readMountRecord(ctx, first.Title.Key(segment.TrackMounts, count-1))
 		switch {
 		case err != nil:
 			return nil, err
-		case record.Scope != r.mounts.scope:
+		case record.Scope != t.mounts.scope:
 			continue
-		case record.Host == r.mounts.host:
+		case record.Host == t.mounts.host:
 			return []mountRecord{record}, nil
 		}
 		replacesRecord := func(later mountRecord) bool {
 			hasSamePoint := func(a, b source.Mount) bool { return a.Point == b.Point }
 			return later.Host == record.Host || slices.EqualFunc(later.Mounts, record.Mounts, hasSamePoint)
 		}
-		if record.Mounts = r.mounts.selectMounts(record); !slices.ContainsFunc(others, replacesRecord) {
+		if record.Mounts = t.mounts.selectMounts(record); !slices.ContainsFunc(others, replacesRecord) {
 			others = append(others, record)
 		}
 	}
@@ -277,48 +277,48 @@ func clearFileSystemIDs(mounts []source.Mount) []source.Mount {
 }
 
 // observeMounts keeps the earlier mounts after a failure. The next refresh of the status tries again.
-func (r *Resolver) observeMounts(ctx context.Context, name string, status sourceStatus) {
-	id := status.title.ID
+func (t *Tracker) observeMounts(ctx context.Context, name string, status Status) {
+	id := status.Title.ID
 	// Without the names of the chunks, their disk could be unmounted already.
 	isPartial := sealed.IsManifestName(name) && len(status.chunks.names) == 0
-	known, isKnown := r.mounts.byTitle.GetIfPresent(id)
-	mounts, err := r.mounts.inspector.FindMounts(ctx, name, status.chunks.names)
+	known, isKnown := t.mounts.byTitle.GetIfPresent(id)
+	mounts, err := t.mounts.inspector.FindMounts(ctx, name, status.chunks.names)
 	if err != nil {
 		return
 	} else if !isKnown || !isPartial && !slices.Equal(known.mounts, mounts) {
 		known = &titleMounts{mounts: mounts}
-		r.mounts.byTitle.Set(strings.Clone(id), known)
+		t.mounts.byTitle.Set(strings.Clone(id), known)
 	}
-	r.audits.DoChan(fmt.Sprintf("%s %s mounts %p", id, status.title.Revision, known), func() (any, error) {
-		return nil, r.recordMounts(status.title, known, isPartial)
+	t.audits.DoChan(fmt.Sprintf("%s %s mounts %p", id, status.Title.Revision, known), func() (any, error) {
+		return nil, t.recordMounts(status.Title, known, isPartial)
 	})
 }
 
 // recordMounts adds a record to the current generation of ref once that is probed, unless the records agree with known.
-func (r *Resolver) recordMounts(ref segment.TitleRef, known *titleMounts, isPartial bool) error {
-	ctx, cancel := context.WithTimeout(r.lifetime, probeWaitTimeout)
+func (t *Tracker) recordMounts(ref segment.TitleRef, known *titleMounts, isPartial bool) error {
+	ctx, cancel := context.WithTimeout(t.lifetime, probeWaitTimeout)
 	defer cancel()
-	ref, err := r.skipEndedGenerations(ctx, ref)
-	first := manifestKey{ref.Key(segment.TrackMounts, 0), r.config.View.GetResetCount()}
+	ref, err := t.versions.SkipEndedGenerations(ctx, ref)
+	first := ObjectKey{ref.Key(segment.TrackMounts, 0), t.config.View.GetResetCount()}
 	if err != nil {
 		return err
 	}
-	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
+	title := t.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
 	defer title.Release()
 	count := countMarkers(title, segment.TrackMounts)
 	if !isPartial {
-		known.nextRecord.Store(&manifestKey{ref.Key(segment.TrackMounts, count), first.resetCount})
+		known.nextRecord.Store(&ObjectKey{ref.Key(segment.TrackMounts, count), first.ResetCount})
 	}
 	if recordedAs := known.recordedAs.Load(); recordedAs != nil && *recordedAs == first ||
 		count == 0 && len(known.mounts) == 0 || count > 0 && isPartial || count >= maxMarkerCount {
 		return nil
 	}
-	records, err := r.readMountRecords(ctx, first.Key, count)
+	records, err := t.readMountRecords(ctx, first.Key, count)
 	if err != nil {
 		return err
 	}
 	differs := func(record mountRecord) bool {
-		if record.Host != r.mounts.host {
+		if record.Host != t.mounts.host {
 			return !slices.Equal(record.Mounts, clearFileSystemIDs(known.mounts))
 		}
 		return !slices.Equal(record.Mounts, known.mounts)
@@ -327,11 +327,11 @@ func (r *Resolver) recordMounts(ref segment.TitleRef, known *titleMounts, isPart
 		known.recordedAs.Store(&first)
 		return nil
 	}
-	if _, err := r.GetManifest(ctx, ref.ID, ref.TitleVersion, func() error { return nil }); err != nil {
+	if _, err := t.versions.GetOrigin(ctx, ref.ID, ref.TitleVersion, func() error { return nil }); err != nil {
 		return err
 	}
-	if err := r.logMounts(ctx, known.mounts); err != nil {
+	if err := t.logMounts(ctx, known.mounts); err != nil {
 		return err
 	}
-	return r.publishMountRecord(ctx, ref.Key(segment.TrackMounts, count), known.mounts)
+	return t.publishMountRecord(ctx, ref.Key(segment.TrackMounts, count), known.mounts)
 }

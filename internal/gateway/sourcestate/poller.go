@@ -1,4 +1,4 @@
-package titles
+package sourcestate
 
 import (
 	"context"
@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// sourceTimeout bounds a call of the source, and sourceWaitTimeout the wait for it of a request that can do without it.
-	sourceTimeout     = 6 * time.Second
+	// SourceTimeout bounds a call of the source, and sourceWaitTimeout the wait for it of a request that can do without it.
+	SourceTimeout     = 6 * time.Second
 	sourceWaitTimeout = time.Second
 	// maxPolledBytes holds about 100,000 titles. Each takes entryOverheadBytes, and idCopyCount times the length of its ID.
 	maxPolledBytes, entryOverheadBytes, idCopyCount = 64 << 20, 512, 3
-	// maxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
-	maxSourceCalls = 512
+	// MaxSourceCalls bounds the threads that a hung file system can block. The Go runtime aborts at 10,000.
+	MaxSourceCalls = 512
 	// maxEvidenceAge is the age up to which an observation can replace what another gateway has recorded.
 	maxEvidenceAge = time.Second
 )
@@ -47,25 +47,25 @@ type poller[Value any] struct {
 	lifetime               context.Context
 }
 
-// loadQueue runs at most maxSourceCalls loads at once. Clients take turns.
+// loadQueue runs at most MaxSourceCalls loads at once. Clients take turns.
 type loadQueue struct {
 	// loadCount includes the loads that wait for calls.
 	loadCount atomic.Int64
 	calls     *storeview.ReadQueue
 }
 
-func newLoadQueue() *loadQueue { return &loadQueue{calls: storeview.NewReadQueue(maxSourceCalls)} }
+func newLoadQueue() *loadQueue { return &loadQueue{calls: storeview.NewReadQueue(MaxSourceCalls)} }
 
-// observation is the result of one call of the source.
-type observation[Value any] struct {
-	// value is the last known one if err is set.
-	value      Value
-	err        error
+// Observation is the result of one call of the source.
+type Observation[Value any] struct {
+	// Value is the last known one if err is set.
+	Value      Value
+	Err        error
 	observedAt time.Time
 }
 
 type pollState[Value any] struct {
-	latest atomic.Pointer[observation[Value]]
+	latest atomic.Pointer[Observation[Value]]
 
 	mutex sync.Mutex
 	// loaded is closed when the load in progress, which began at startedAt, ends. It is nil between loads.
@@ -87,17 +87,17 @@ func (p *poller[Value]) getState(id string) *pollState[Value] {
 	state, isCached := p.states.GetIfPresent(id)
 	if !isCached {
 		state = &pollState[Value]{}
-		state.latest.Store(&observation[Value]{})
+		state.latest.Store(&Observation[Value]{})
 		state, _ = p.states.SetIfAbsent(strings.Clone(id), state)
 	}
 	return state
 }
 
 // getLatest returns the latest observation of title id, which is zero before the first.
-func (p *poller[Value]) getLatest(id string) *observation[Value] { return p.getState(id).latest.Load() }
+func (p *poller[Value]) getLatest(id string) *Observation[Value] { return p.getState(id).latest.Load() }
 
 // updateLatest applies update to a copy of the latest observation of title id.
-func (p *poller[Value]) updateLatest(id string, update func(*observation[Value])) {
+func (p *poller[Value]) updateLatest(id string, update func(*Observation[Value])) {
 	state := p.getState(id)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -108,14 +108,14 @@ func (p *poller[Value]) updateLatest(id string, update func(*observation[Value])
 
 // reloadValue shares one call of the source among concurrent requests. It waits
 // until ctx is done, or until that call has lasted timeout. With timeout 0 it queues no call behind others.
-func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time.Duration) *observation[Value] {
+func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time.Duration) *Observation[Value] {
 	state := p.getState(id)
 	state.mutex.Lock()
 	queue := p.otherQueue
-	if p.isFound != nil && p.isFound(state.latest.Load().value) {
+	if p.isFound != nil && p.isFound(state.latest.Load().Value) {
 		queue = p.foundQueue
 	}
-	if state.loaded == nil && (timeout > 0 || queue.loadCount.Load() < maxSourceCalls) {
+	if state.loaded == nil && (timeout > 0 || queue.loadCount.Load() < MaxSourceCalls) {
 		queue.loadCount.Add(1)
 		state.loaded, state.startedAt = make(chan struct{}), time.Now()
 		go p.runLoad(strings.Clone(id), state, queue, storeview.Flow{ID: storeview.GetFlow(ctx).ID})
@@ -128,44 +128,44 @@ func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time
 	case <-time.After(remaining):
 	case <-ctx.Done():
 	}
-	return &observation[Value]{value: state.latest.Load().value, err: errSourceTimeout}
+	return &Observation[Value]{Value: state.latest.Load().Value, Err: errSourceTimeout}
 }
 
 // confirmValue returns observed if it is recent enough to be recorded in the store, and otherwise asks the source again.
-func (p *poller[Value]) confirmValue(ctx context.Context, id string, observed *observation[Value]) *observation[Value] {
+func (p *poller[Value]) confirmValue(ctx context.Context, id string, observed *Observation[Value]) *Observation[Value] {
 	if time.Since(observed.observedAt) <= maxEvidenceAge {
 		return observed
 	}
-	return p.reloadValue(ctx, id, sourceTimeout)
+	return p.reloadValue(ctx, id, SourceTimeout)
 }
 
-// runLoad ends after sourceTimeout, even though a call into a hung file system does not.
+// runLoad ends after SourceTimeout, even though a call into a hung file system does not.
 func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQueue, flow storeview.Flow) {
-	ctx, cancel := context.WithTimeout(p.lifetime, sourceTimeout)
+	ctx, cancel := context.WithTimeout(p.lifetime, SourceTimeout)
 	defer cancel()
 	defer queue.loadCount.Add(-1)
-	results := make(chan observation[Value], 1)
+	results := make(chan Observation[Value], 1)
 	if queue.calls.AcquirePermit(storeview.WithFlow(ctx, flow)) == nil {
 		go func() {
 			defer queue.calls.ReleasePermit()
-			if value, err := p.load(ctx, id, state.latest.Load().value); ctx.Err() == nil {
-				results <- observation[Value]{value: value, err: err}
+			if value, err := p.load(ctx, id, state.latest.Load().Value); ctx.Err() == nil {
+				results <- Observation[Value]{Value: value, Err: err}
 			}
 		}()
 	}
-	result := observation[Value]{err: errSourceTimeout}
+	result := Observation[Value]{Err: errSourceTimeout}
 	select {
 	case result = <-results:
 	case <-ctx.Done():
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if result.observedAt = time.Now(); result.err != nil {
-		result.value = state.latest.Load().value
+	if result.observedAt = time.Now(); result.Err != nil {
+		result.Value = state.latest.Load().Value
 	}
 	state.latest.Store(&result)
-	if result.err == nil && p.onLoad != nil {
-		p.onLoad(id, result.value)
+	if result.Err == nil && p.onLoad != nil {
+		p.onLoad(id, result.Value)
 	}
 	close(state.loaded)
 	state.loaded = nil

@@ -1,4 +1,4 @@
-package titles
+package sourcestate
 
 import (
 	"context"
@@ -21,13 +21,13 @@ const (
 	maxSidecarRecordCount = 1024
 )
 
-// findLatestSidecars returns what any gateway saw last of the sidecars of ref, which has
-// manifest. If that is this gateway's own listing, it has it recorded in the background.
-func (r *Resolver) findLatestSidecars(ctx context.Context, ref segment.TitleRef, manifest Manifest) sidecarStatus {
-	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
+// findLatestSidecars returns what any gateway saw last of the sidecars of ref, whose manifest has
+// probedRevision. If that is this gateway's own listing, it has it recorded in the background.
+func (t *Tracker) findLatestSidecars(ctx context.Context, ref segment.TitleRef, probedRevision string) sidecarStatus {
+	title := t.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
 	defer title.Release()
-	listing := r.sidecars.getLatest(ref.ID)
-	sidecars, recordCount := listing.value, countMarkers(title, segment.TrackSidecarRevisions)
+	listing := t.sidecars.getLatest(ref.ID)
+	sidecars, recordCount := listing.Value, countMarkers(title, segment.TrackSidecarRevisions)
 	if !isSidecarListingFresh(listing) && !sidecars.isNewerThanRecords() {
 		ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 		defer cancel()
@@ -36,23 +36,23 @@ func (r *Resolver) findLatestSidecars(ctx context.Context, ref segment.TitleRef,
 		}
 		return sidecars
 	}
-	if recordCount == 0 && sidecars.revision == manifest.sidecarRevision {
+	if recordCount == 0 && sidecars.revision == probedRevision {
 		sidecars.isRecorded.Store(true)
-	} else if listing.err == nil {
-		r.audits.DoChan(fmt.Sprintf("%s sidecars %p", ref.ID, sidecars.isRecorded), func() (any, error) {
-			return nil, r.recordSidecars(ref, listing)
+	} else if listing.Err == nil {
+		t.audits.DoChan(fmt.Sprintf("%s sidecars %p", ref.ID, sidecars.isRecorded), func() (any, error) {
+			return nil, t.recordSidecars(ref, listing)
 		})
 	}
 	return sidecars
 }
 
 // recordSidecars makes listing the last record of ref, unless the sidecars have changed again.
-func (r *Resolver) recordSidecars(ref segment.TitleRef, listing *observation[sidecarStatus]) error {
-	ctx, cancel := context.WithTimeout(r.lifetime, auditTimeout)
+func (t *Tracker) recordSidecars(ref segment.TitleRef, listing *Observation[sidecarStatus]) error {
+	ctx, cancel := context.WithTimeout(t.lifetime, auditTimeout)
 	defer cancel()
-	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
+	title := t.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
 	defer title.Release()
-	sidecars, recordCount := listing.value, countMarkers(title, segment.TrackSidecarRevisions)
+	sidecars, recordCount := listing.Value, countMarkers(title, segment.TrackSidecarRevisions)
 	revision, err := readSidecarRecord(ctx, title, ref, recordCount)
 	if err != nil && recordCount > 0 {
 		return err
@@ -61,11 +61,11 @@ func (r *Resolver) recordSidecars(ref segment.TitleRef, listing *observation[sid
 	if sidecars.isRecorded.Store(isRecorded); isRecorded {
 		return nil
 	}
-	if listing = r.sidecars.confirmValue(ctx, ref.ID, listing); listing.err != nil || listing.value != sidecars {
-		return listing.err
+	if listing = t.sidecars.confirmValue(ctx, ref.ID, listing); listing.Err != nil || listing.Value != sidecars {
+		return listing.Err
 	}
 	content := storeclient.Content{Data: []byte(sidecarRecordPrefix + sidecars.revision)}
-	winner, isWinner, err := r.config.Store.PublishContent(ctx, ref.Key(segment.TrackSidecarRevisions, recordCount), content)
+	winner, isWinner, err := t.config.Store.PublishContent(ctx, ref.Key(segment.TrackSidecarRevisions, recordCount), content)
 	sidecars.isRecorded.Store(isWinner || winner.Digest == segment.ComputeDigest(content.Data))
 	return err
 }

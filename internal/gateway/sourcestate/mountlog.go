@@ -1,4 +1,4 @@
-package titles
+package sourcestate
 
 import (
 	"context"
@@ -25,7 +25,7 @@ const maxMountLogLength = 1024
 
 var errMountLogFull = errors.New("the mount log is full")
 
-// mountLog holds the first records of the log, as they were after resetCount restores of the store.
+// mountLog holds the first records of the log, as they were after ResetCount restores of the store.
 type mountLog struct {
 	resetCount uint64
 	records    []mountRecord
@@ -36,24 +36,24 @@ func (m *mountMemory) getLogTitle() segment.TitleRef {
 }
 
 // watchMountLog keeps the log subscribed, so that a retention policy does not purge it.
-func (r *Resolver) watchMountLog() {
-	if r.mounts != nil {
-		ref := r.mounts.getLogTitle()
-		context.AfterFunc(r.lifetime, r.config.View.AcquireTitle(ref.ID, ref.TitleVersion).Release)
+func (t *Tracker) watchMountLog() {
+	if t.mounts != nil {
+		ref := t.mounts.getLogTitle()
+		context.AfterFunc(t.lifetime, t.config.View.AcquireTitle(ref.ID, ref.TitleVersion).Release)
 	}
 }
 
 // loadMountLog calls the store only for records that are new.
-func (r *Resolver) loadMountLog(ctx context.Context) ([]mountRecord, error) {
+func (t *Tracker) loadMountLog(ctx context.Context) ([]mountRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	ref, loaded := r.mounts.getLogTitle(), mountLog{resetCount: r.config.View.GetResetCount()}
-	title := r.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
+	ref, loaded := t.mounts.getLogTitle(), mountLog{resetCount: t.config.View.GetResetCount()}
+	title := t.config.View.AcquireTitle(ref.ID, ref.TitleVersion)
 	defer title.Release()
 	if err := title.WaitUntilSynchronized(ctx); err != nil {
 		return nil, err
 	}
-	if cached := r.mounts.log.Load(); cached != nil && cached.resetCount == loaded.resetCount {
+	if cached := t.mounts.log.Load(); cached != nil && cached.resetCount == loaded.resetCount {
 		loaded.records = slices.Clip(cached.records)
 	}
 	for index := uint32(len(loaded.records)); title.IsReady(segment.TrackMounts, index); index++ {
@@ -66,7 +66,7 @@ func (r *Resolver) loadMountLog(ctx context.Context) ([]mountRecord, error) {
 			return nil, err
 		}
 		loaded.records = append(loaded.records, record)
-		r.mounts.log.Store(new(loaded))
+		t.mounts.log.Store(new(loaded))
 	}
 	if len(loaded.records) >= maxMountLogLength {
 		return nil, errMountLogFull
@@ -75,10 +75,10 @@ func (r *Resolver) loadMountLog(ctx context.Context) ([]mountRecord, error) {
 }
 
 // listLoggedMounts returns the mounts that any title's records can make this host expect.
-func (r *Resolver) listLoggedMounts(ctx context.Context) (mounts []source.Mount, _ error) {
-	records, err := r.loadMountLog(ctx)
+func (t *Tracker) listLoggedMounts(ctx context.Context) (mounts []source.Mount, _ error) {
+	records, err := t.loadMountLog(ctx)
 	for _, record := range records {
-		for _, mount := range r.mounts.selectMounts(record) {
+		for _, mount := range t.mounts.selectMounts(record) {
 			if !slices.Contains(mounts, mount) {
 				mounts = append(mounts, mount)
 			}
@@ -88,11 +88,11 @@ func (r *Resolver) listLoggedMounts(ctx context.Context) (mounts []source.Mount,
 }
 
 // LoadMountPoints lets the catalog recognize the empty mount point of a disk that was unmounted before this process started.
-func (r *Resolver) LoadMountPoints(ctx context.Context) error {
-	if r.mounts == nil {
+func (t *Tracker) LoadMountPoints(ctx context.Context) error {
+	if t.mounts == nil {
 		return nil
 	}
-	logged, err := r.listLoggedMounts(ctx)
+	logged, err := t.listLoggedMounts(ctx)
 	if err != nil && !errors.Is(err, errMountLogFull) && !errors.Is(err, storeview.ErrPurged) {
 		return problem.Errorf(problem.Busy, "read the recorded mounts from the store: %w", err)
 	}
@@ -101,39 +101,39 @@ func (r *Resolver) LoadMountPoints(ctx context.Context) error {
 }
 
 // logMounts succeeds once the log has all of mounts, or proves nothing.
-func (r *Resolver) logMounts(ctx context.Context, mounts []source.Mount) error {
-	records, err := r.loadMountLog(ctx)
+func (t *Tracker) logMounts(ctx context.Context, mounts []source.Mount) error {
+	records, err := t.loadMountLog(ctx)
 	if errors.Is(err, errMountLogFull) || errors.Is(err, storeview.ErrPurged) {
 		return nil
 	}
 	for err == nil {
 		missing := slices.DeleteFunc(slices.Clone(mounts), func(mount source.Mount) bool {
-			isLogged := func(record mountRecord) bool { return slices.Contains(r.mounts.selectMounts(record), mount) }
+			isLogged := func(record mountRecord) bool { return slices.Contains(t.mounts.selectMounts(record), mount) }
 			return slices.ContainsFunc(records, isLogged)
 		})
 		if len(missing) == 0 {
 			return nil
 		}
-		key := r.mounts.getLogTitle().Key(segment.TrackMounts, uint32(len(records)))
+		key := t.mounts.getLogTitle().Key(segment.TrackMounts, uint32(len(records)))
 		var winner mountRecord
-		if err = r.publishMountRecord(ctx, key, missing); err == nil {
-			winner, err = r.readMountRecord(ctx, key)
+		if err = t.publishMountRecord(ctx, key, missing); err == nil {
+			winner, err = t.readMountRecord(ctx, key)
 		}
 		records = append(slices.Clip(records), winner)
 	}
 	return err
 }
 
-func (r *Resolver) publishMountRecord(ctx context.Context, key segment.Key, mounts []source.Mount) error {
-	data, err := json.Marshal(mountRecord{Format: mountRecordFormat, Host: r.mounts.host, Scope: r.mounts.scope, Mounts: mounts})
+func (t *Tracker) publishMountRecord(ctx context.Context, key segment.Key, mounts []source.Mount) error {
+	data, err := json.Marshal(mountRecord{Format: mountRecordFormat, Host: t.mounts.host, Scope: t.mounts.scope, Mounts: mounts})
 	if err == nil {
-		_, _, err = r.config.Store.PublishContent(ctx, key, storeclient.Content{Data: data})
+		_, _, err = t.config.Store.PublishContent(ctx, key, storeclient.Content{Data: data})
 	}
 	return err
 }
 
-func (r *Resolver) readMountRecord(ctx context.Context, key segment.Key) (mountRecord, error) {
-	object, err := r.config.Store.Get(ctx, key)
+func (t *Tracker) readMountRecord(ctx context.Context, key segment.Key) (mountRecord, error) {
+	object, err := t.config.Store.Get(ctx, key)
 	if err != nil {
 		return mountRecord{}, err
 	}

@@ -1,0 +1,115 @@
+// Package sourcestate tracks what the source says about each title. It writes the deletion and replacement markers,
+// and the records of mounts and sidecars, that share this with the gateways that cannot reach the source.
+package sourcestate
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/provenance"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// Versions resolves the stored versions of a title, to which a Tracker attaches its records.
+type Versions struct {
+	// SkipEndedGenerations returns the first generation from candidate on that has not ended.
+	SkipEndedGenerations func(ctx context.Context, candidate segment.TitleRef) (segment.TitleRef, error)
+	// FindSurvivingVersion returns current or, if that has no manifest, a version of its revision in an earlier series.
+	FindSurvivingVersion func(ctx context.Context, current segment.TitleRef) segment.TitleRef
+	// GetOrigin returns the origin in the manifest of version. If the store has none, it calls onMissing and waits.
+	GetOrigin func(ctx context.Context, id string, version segment.TitleVersion, onMissing func() error) (segment.Origin, error)
+}
+
+// Tracker polls the source for the titles in use, and records what it finds. It is safe for concurrent use.
+type Tracker struct {
+	config   Config
+	versions Versions
+	// describer and inspector are config.Catalog, or nil if it is not one.
+	describer source.Describer
+	inspector source.Inspector
+	mounts    *mountMemory
+	statuses  *poller[Status]
+	sidecars  *poller[sidecarStatus]
+
+	guard              *provenance.Guard
+	audits             singleflight.Group
+	markerUpdates      *semaphore.Weighted
+	missingTitleAudits *rate.Limiter
+	lifetime           context.Context
+}
+
+// NewTracker returns a tracker whose background work ends with lifetime.
+func NewTracker(lifetime context.Context, config Config, versions Versions) *Tracker {
+	t := &Tracker{
+		config: config, versions: versions, lifetime: lifetime, mounts: newMountMemory(config.Catalog),
+		markerUpdates:      semaphore.NewWeighted(maxMarkerUpdates),
+		missingTitleAudits: rate.NewLimiter(missingTitleAuditRate, missingTitleAuditBurst),
+		guard: provenance.NewGuard(provenance.Config{
+			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile,
+		}),
+	}
+	t.describer, _ = config.Catalog.(source.Describer)
+	t.inspector, _ = config.Catalog.(source.Inspector)
+	t.watchMountLog()
+	t.statuses, t.sidecars = newPoller(t.lifetime, t.loadMountedStatus), newPoller(t.lifetime, t.loadSidecars)
+	t.statuses.onLoad, t.statuses.isFound = t.startAudit, Status.HasTitle
+	t.sidecars.isFound = func(sidecars sidecarStatus) bool { return sidecars.isKnown }
+	return t
+}
+
+// ReloadStatus asks the source for the status of title id, and waits at most SourceTimeout.
+func (t *Tracker) ReloadStatus(ctx context.Context, id string) *Observation[Status] {
+	return t.statuses.reloadValue(ctx, id, SourceTimeout)
+}
+
+// HasSourceFailed reports whether the latest look-up of title id in the source has failed.
+func (t *Tracker) HasSourceFailed(id string) bool { return t.statuses.getLatest(id).Err != nil }
+
+// ReplaceStatus makes current and sidecarRevision, which the store names, the state of title id, unless
+// its status is no longer outdated. It returns the status that the title then has.
+func (t *Tracker) ReplaceStatus(
+	id string, outdated Status, current segment.TitleRef, sidecarRevision string,
+) (restored Status) {
+	t.sidecars.updateLatest(id, func(sidecars *Observation[sidecarStatus]) {
+		if current.Revision != "" && !isSidecarListingFresh(sidecars) && !sidecars.Value.isNewerThanRecords() {
+			sidecars.Value = sidecarStatus{revision: sidecarRevision, isKnown: true}
+		}
+	})
+	t.statuses.updateLatest(id, func(status *Observation[Status]) {
+		if status.Value.Title == outdated.Title && status.Value.isUnrecorded == outdated.isUnrecorded {
+			// The store cannot attest that a title is no longer encrypted.
+			status.Value = Status{Title: current, isEncrypted: outdated.isEncrypted}
+		}
+		restored = status.Value
+	})
+	return restored
+}
+
+// ObjectKey identifies the content of a stored object. After a restore of the store, another one can have the same key.
+type ObjectKey struct {
+	segment.Key
+	ResetCount uint64
+}
+
+// Config holds the collaborators of a Tracker.
+type Config struct {
+	Catalog source.Catalog
+	// Profile is the encoding profile of the cluster's workers.
+	Profile string
+	View    *storeview.View
+	Store   provenance.Store
+}
+
+func DecodeTitleID(id string) (string, error) {
+	name, err := segment.DecodeTitleID(id)
+	if err != nil {
+		return "", problem.Errorf(problem.TitleNotFound, "%w", err)
+	}
+	return name, nil
+}
