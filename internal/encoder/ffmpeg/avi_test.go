@@ -39,8 +39,6 @@ func TestAVIWithZerosInItsIndexKeepsItsTimes(t *testing.T) {
 			require.True(t, bytes.Equal(expectedAudio, title.encodeWithInit(t, firstAudioTrack, 2)), "audio segment 2 differs")
 			isHidden := bytes.Contains(title.Manifest.EncoderData, []byte("SlVOSw==")) // "JUNK" in Base64.
 			require.Equal(t, test.isShortened, isHidden)
-			title.editTitleData(t, func(data *reader.TitleData) { data.Patches = nil })
-			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "damaged index")
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package ffmpeg
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"math/bits"
@@ -248,61 +247,4 @@ func (r *titleReader) decodeCaptions(
 		cues[index].Start, cues[index].End = cue.Start+shift, cue.End+shift
 	}
 	return cues, err
-}
-
-// inheritsRollUpMode reports whether stream selects over two rows, and has text for 2*captionMargin without a mode command.
-func (r *titleReader) inheritsRollUpMode(stream *media.Stream) (bool, error) {
-	if stream.Codec != subtitles.CodecCEA608 || r.Data.Passages != nil {
-		return false, nil
-	}
-	track, err := r.listCaptionSamples(stream)
-	if err != nil {
-		return false, reader.IgnoreDamage(err)
-	}
-	var mode uint16
-	var modeTime time.Duration
-	var isInherited bool
-	_, err = r.searchCaptionPairs(track, 0, 1, func(instant time.Duration, pairs []uint16) bool {
-		index := slices.IndexFunc(pairs, isCaptionMode)
-		if index >= 0 && (mode == 0 || instant < modeTime+captionMargin) {
-			mode, modeTime = pairs[index], cmp.Or(modeTime, instant)
-			return false
-		}
-		isInherited = index < 0 && mode != 0 && instant > modeTime+2*captionMargin && slices.Max(pairs) >= minTextPair
-		return isInherited || index >= 0
-	})
-	return isInherited && mode > rollUpTwoRows && mode <= rollUpFourRows, reader.IgnoreDamage(err)
-}
-
-// checkLongCaptions finds captions that outlast captionMargin. In a large source, it decodes only around gaps between samples.
-func (r *review) checkLongCaptions(ctx context.Context) error {
-	for _, stream := range r.current.Data.Description.Subtitles {
-		if stream.Codec != subtitles.CodecCEA608 || r.current.Data.Passages != nil {
-			continue
-		}
-		track, err := r.current.listCaptionSamples(stream)
-		if err != nil {
-			return classifyReviewError(err)
-		}
-		timeRanges := []media.TimeRange{{Stream: stream, Start: stream.Start, End: stream.End}}
-		if r.current.Source.Size() > maxFullReviewBytes {
-			timeRanges = nil
-			for _, sample := range track.Samples {
-				start := track.Timescale.ConvertToDuration(sample.PTS)
-				if track.Timescale.ConvertToDuration(sample.Duration) > captionMargin {
-					timeRanges = append(timeRanges, media.TimeRange{Stream: stream, Start: start, End: start})
-				}
-			}
-		}
-		for _, timeRange := range timeRanges {
-			timeRange.Kind = segment.KindSubtitles
-			cues, err := r.current.decodeCaptions(ctx, r.runner, timeRange)
-			if err != nil {
-				return classifyReviewError(err)
-			} else if slices.ContainsFunc(cues, func(cue subtitles.Cue) bool { return cue.End-cue.Start > captionMargin }) {
-				return newDefect("a caption of stream %d was missing after its first %s", stream.Index, captionMargin)
-			}
-		}
-	}
-	return nil
 }

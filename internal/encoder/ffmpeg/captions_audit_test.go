@@ -45,7 +45,7 @@ func TestAuditFindsALongCaptionOfALargePaddedTrack(t *testing.T) {
 
 func TestAuditFindsADistantChangeOfTheCaptionMode(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, generateCaptionRows(t, "94ad 9470 %s", map[int]string{1: "9425", 3: "9426"}, "800x576"))
+	title := probeTitle(t, generateCaptionRows(t, map[int]string{1: "9425", 3: "9426"}, "800x576"))
 	title.requireAuditDefect(t, captionTrack, 48)
 	require.Equal(t, 3, countCaptionRows(title.encodeCues(t, 48)))
 }

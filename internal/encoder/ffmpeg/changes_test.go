@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -169,7 +168,6 @@ func TestVP8TakesItsColorsFromTheContainer(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, generateColorPart(t, "webm", "BT.709", 5, "-c:v libvpx -b:v 1M"))
 	requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
-	require.NoError(t, title.reviewProbeOfRevision2(t))
 }
 
 func TestUntaggedVP8AndTheoraAreBT601(t *testing.T) {
@@ -188,7 +186,6 @@ func TestVP8TakesItsRangeFromTheContainer(t *testing.T) {
 	limited := writeTemporaryFile(t, "limited.mkv", generateColorPart(t, "mkv", "BT.709", 5, "-c:v ffv1"))
 	title := probeTitle(t, generateFile(t, "webm", "-i %s %s", limited, options))
 	requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
-	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "full range")
 }
 
 func TestVP9WithoutAMatrixTakesThatOfTheContainer(t *testing.T) {
@@ -217,9 +214,6 @@ func TestHDRTakesItsColorsFromTheContainer(t *testing.T) {
 			title := probeTitle(t, generateFile(t, extension,
 				"-i %s -c copy -colorspace bt2020nc -color_primaries bt709 -color_trc smpte2084 %s", path, muxerOptions))
 			requireOrangeFrames(t, title.encodeTrack(t, segment.Track360p, 1), 5, 0.2126, 0.0722)
-			require.NoError(t, title.reviewProbeOfRevision2(t))
-			title.editTitleData(t, func(data *reader.TitleData) { data.Description.Video.ColorTransfer = "" })
-			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "colours of the first")
 		}
 	}
 }
@@ -335,52 +329,5 @@ func TestRenditionsFitAShortStretchWithALargerPicture(t *testing.T) {
 			data := concatenateParts(t, test.extension, small, generatePart("1280x720", 10), small)
 			require.NotNil(t, probeTitle(t, append(data, make([]byte, test.paddingBytes)...)).Manifest.FindTrack(segment.Track720p))
 		})
-	}
-}
-
-// reviewProbeOfRevision2 reviews the title as if 97a6821 had probed it.
-func (title *testTitle) reviewProbeOfRevision2(t *testing.T) error {
-	title.Manifest.RevisionLag = segment.ProbeRevision - 2
-	_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
-	return err
-}
-
-func TestReviewFindsIgnoredFormats(t *testing.T) {
-	t.Parallel()
-	for cause, generateSource := range map[string]func(*testing.T) []byte{
-		"colours at timestamp": func(t *testing.T) []byte { return generateColorChanges(t, "ts", h264Options, "BT.709", "BT.601") },
-		"change of the colours": func(t *testing.T) []byte {
-			return generateColorChanges(t, "mkv", fastHEVCOptions, "BT.709", "PQ")
-		},
-		"colours of the first": generateTaggedProRes,
-		"orientation":          func(t *testing.T) []byte { return generateOrientedSource(t, "mp4", "hflip,vflip", "rotate=180") },
-		"sample rate": func(t *testing.T) []byte {
-			return concatenateParts(t, "ts", recordingPart{0, 7, mainOptions + "-ar 24000"}.generateSource(t, "ts"),
-				recordingPart{7, 7, mainOptions}.generateSource(t, "ts"))
-		},
-	} {
-		t.Run(cause, func(t *testing.T) {
-			t.Parallel()
-			title := probeTitle(t, generateSource(t))
-			title.editTitleData(t, func(data *reader.TitleData) {
-				video := data.Description.Video
-				if video.IsFlippedHorizontally, video.IsFlippedVertically = false, false; video.Codec == "prores" {
-					video.ColorSpace = ""
-				}
-			})
-			err := title.reviewProbeOfRevision2(t)
-			require.ErrorIs(t, err, segment.ErrSuperseded)
-			require.ErrorContains(t, err, cause)
-		})
-	}
-}
-
-func TestReviewKeepsConstantFormats(t *testing.T) {
-	t.Parallel()
-	for _, source := range []signal{
-		{extension: "ts"}, {extension: "vob", options: "-q:v 3"}, {extension: "avi", options: "-bf 2"}, {extension: "flv"},
-		{extension: "webm", options: "-c:v libvpx -deadline realtime"}, {extension: "mkv", options: hevcOptions},
-	} {
-		require.NoError(t, probeTitle(t, source.generateSource(t)).reviewProbeOfRevision2(t), source.extension)
 	}
 }

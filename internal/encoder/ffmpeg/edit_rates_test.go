@@ -9,7 +9,6 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -55,9 +54,6 @@ func TestEditPlaysAtItsRate(t *testing.T) {
 				}
 				samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 				require.NoError(t, sweepExpectation{}.checkSamples(samples))
-				require.NoError(t, title.reviewProbeOfRevision2(t))
-				title.editTitleData(t, func(data *reader.TitleData) { data.IsRetimed = false })
-				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 			})
 		}
 	}
@@ -154,8 +150,6 @@ func TestAudioIsSilentBetweenItsEdits(t *testing.T) {
 				title := probeTitle(t, data)
 				samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 				require.NoError(t, sweepExpectation{silence: interval{1.28, 3.84}}.checkSamples(samples))
-				title.editTitleData(t, func(data *reader.TitleData) { data.IsRetimed = false })
-				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 			})
 		}
 	}

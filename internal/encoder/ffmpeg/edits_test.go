@@ -9,7 +9,6 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -174,8 +173,6 @@ func TestSeveralEditsShowTheirFrames(t *testing.T) {
 				for _, runLength := range []uint32{1, 4} {
 					require.Equal(t, expected, decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, runLength)))
 				}
-				title.editTitleData(t, func(data *reader.TitleData) { data.EditedVideo = nil })
-				require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 			})
 		}
 	}

@@ -6,7 +6,6 @@ package ffmpeg
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
-	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
@@ -68,14 +66,10 @@ type Encoder struct {
 	usesBFrames bool
 	// readsEveryPacket is set only in the copy that ProbeFully uses.
 	readsEveryPacket bool
-	// storedVideo is set only in the copy that Review uses.
-	storedVideo *media.Video
 
 	copyLimits     remux.Limits
 	prefersQuality bool
 	headers        *transcode.HeaderCache
-	// localProbes holds probes of titles whose stored data has another TitleDataFormat.
-	localProbes *otter.Cache[segment.TitleVersion, encoder.Probe]
 	// remuxedTitles holds the read-only results of DecodeTitleData.
 	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], reader.TitleData]
 	// matroskaGaps lets only the first job in a gap of a track read all of it.
@@ -100,7 +94,7 @@ func New(config Config) (*Encoder, error) {
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
 		copyLimits:     config.CopyLimits,
 		prefersQuality: config.PrefersQuality,
-		headers:        transcode.NewHeaderCache(), localProbes: newProbeCache(), remuxedTitles: newRemuxedTitleCache(),
+		headers:        transcode.NewHeaderCache(), remuxedTitles: newRemuxedTitleCache(),
 		matroskaGaps: otter.Must(&otter.Options[segment.TitleVersion, *matroska.GapCache]{MaximumSize: maxGapCacheCount}),
 	}
 	// On a new virtual machine, the page faults of the first encode triple its time.
@@ -151,9 +145,6 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
 	}
 	title, err := openTitle(ctx, job, e.logger)
-	if errors.Is(err, reader.ErrTitleDataFormat) {
-		title, err = e.openByProbing(ctx, job)
-	}
 	if err == nil {
 		err = reader.CheckUnreadRanges(ctx, job.File, title.Data.UnreadRanges)
 	}

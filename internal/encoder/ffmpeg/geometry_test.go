@@ -126,7 +126,6 @@ func TestCleanApertureIsApplied(t *testing.T) {
 		title := probeTitle(t, addSampleEntryBox(data, test.entryType, "clap", aperture))
 		require.Equal(t, test.expectedSize, fmt.Sprintf("%dx%d", title.Manifest.Tracks[0].Width, title.Manifest.Tracks[0].Height))
 		title.requireCentredSquare(t)
-		require.NoError(t, title.reviewProbeOfRevision2(t))
 	}
 }
 

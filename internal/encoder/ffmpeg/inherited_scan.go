@@ -259,12 +259,6 @@ func (p *titleProbe) scanInheritedSets(ctx context.Context) error {
 		video.InheritedOrientations, err = search.withReader(container.NewReader(p.source)).findInheritedOrientations()
 	}
 	video.InheritedSets = search.FindChanges(nil, packets)
-	if stored := p.storedVideo; stored != nil && stored.HasAllInheritedSets && !video.HasAllInheritedSets &&
-		len(stored.InheritedSets) >= len(video.InheritedSets) {
-		// A review keeps the result of a full probe.
-		video.InheritedSets, video.HasAllInheritedSets, video.AwaitsAudit = stored.InheritedSets, true, false
-		p.readsEveryPacket = true
-	}
 	video.HasInBandSets = video.HasInBandSets || len(video.InheritedSets) > 0 || hasInBandSets(packets)
 	if err == nil && video.HasInBandSets && video.Codec == "h264" {
 		video.HasOpenGOPs, err = search.withReader(container.NewReader(p.source)).hasOpenGOPs(p.pages)

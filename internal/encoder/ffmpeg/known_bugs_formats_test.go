@@ -10,7 +10,7 @@ import (
 
 func TestCaptionsKeepADistantChangeOfTheirMode(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, generateCaptionRows(t, "94ad 9470 %s", map[int]string{1: "9425", 3: "9426"}, "800x576"))
+	title := probeTitle(t, generateCaptionRows(t, map[int]string{1: "9425", 3: "9426"}, "800x576"))
 	rowCount := countCaptionRows(title.encodeCues(t, 48))
 	require.Contains(t, []int{2, 3}, rowCount)
 	expectSymptom(t, rowCount == 2, "segment 48 has %d rows, expected 3", rowCount)
@@ -26,14 +26,4 @@ func TestEmbeddedSubtitlesInAnAmbiguousEncodingPlayOrHaveNoTrack(t *testing.T) {
 		_, err = title.encodeRun(t, track, 0, 1)
 	}
 	expectSymptom(t, err != nil, "segment 0 fails: %v", err)
-}
-
-func TestReviewSeparatesAnOriginalWithTheFixedTimescale(t *testing.T) {
-	t.Parallel()
-	title := newTestTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=128x96:d=4 -c:v libx264 -g 50"))
-	title.encoder.copyLimits.KeepsFixedTimescale = true
-	require.NotNil(t, probeWithCopies(t, title).Manifest.FindTrack(segment.TrackOriginal))
-	title.encoder.copyLimits.KeepsFixedTimescale, title.Manifest.RevisionLag = false, segment.ProbeRevision-1
-	reviewed, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
-	expectSymptom(t, err == nil && !reviewed.Manifest.Original.IsStandalone, "one playlist lists variants with two timescales")
 }

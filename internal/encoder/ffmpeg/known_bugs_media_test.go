@@ -3,7 +3,6 @@ package ffmpeg
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,19 +24,6 @@ func expectSymptom(t *testing.T, isPresent bool, format string, arguments ...any
 		symptom = fmt.Errorf(format, arguments...)
 	}
 	knownbug.Expect(t, symptom)
-}
-
-func TestReviewFindsSilenceWhoseAudioIsInAMissingChunk(t *testing.T) {
-	t.Parallel()
-	const options = "-f lavfi -i %s=r=16000:d=60 -c:a pcm_s16le"
-	title := probeTitle(t, generateFile(t, "mkv", options, "sine"))
-	stored, err := probeTitle(t, generateFile(t, "mkv", options, "anullsrc")).encodeRun(t, firstAudioTrack, 15, 16)
-	require.NoError(t, err)
-	job := title.newJob(firstAudioTrack, 15, 16)
-	job.File = gappedFile{title.file, []source.Range{{Start: title.file.Size() / 3, End: title.file.Size() * 2 / 3}}}
-	err = title.encoder.ReviewSegment(t.Context(), job, stored[0], firstRepairingRevision)
-	require.Error(t, err)
-	expectSymptom(t, !errors.Is(err, segment.ErrSuperseded), "the silent segment stays: %v", err)
 }
 
 // padTransportStream adds null packets after each packet with streamID, up to about sizeBytes if those are the majority.

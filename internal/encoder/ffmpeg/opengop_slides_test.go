@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 // generateOpenGOPSlides returns 1 s at 25 fps, and then one frame every 4 s up to frame 50. Frame 48 is the last keyframe.
@@ -41,16 +40,4 @@ func TestOrdinaryVideoHasNoSparseEnd(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, data.Description.Video.HasSparseEnd, extension)
 	}
-}
-
-func TestReviewFindsAHeldOpenGOPKeyframeInMP4(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateOpenGOPSlides(t, "mp4"))
-	stored, err := title.encodeRun(t, segment.Track360p, 35, 36)
-	require.NoError(t, err)
-	reviewAt := func(index uint32) error {
-		return title.encoder.ReviewSegment(t.Context(), title.newJob(segment.Track360p, index, index+1), stored[0], 2)
-	}
-	require.NoError(t, reviewAt(35))
-	require.ErrorIs(t, reviewAt(39), segment.ErrSuperseded)
 }

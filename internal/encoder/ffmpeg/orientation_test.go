@@ -105,7 +105,6 @@ func TestOrientationFollowsEachMessage(t *testing.T) {
 			title := probeWithOriginal(t, source.generateSource(t))
 			require.Empty(t, title.Manifest.Original.Tracks)
 			source.requireOrientations(t, title.encodeTrack(t, segment.Track360p, 1), &title.Manifest.Tracks[0])
-			require.ErrorContains(t, title.reviewProbeOfRevision2(t), "change of the orientation")
 			title.openEncoder(t, Config{})
 			source.requireOrientations(t, title.encodeTrack(t, segment.Track360p, 4), &title.Manifest.Tracks[0])
 		})
@@ -175,10 +174,6 @@ func TestUnindexedOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 			require.False(t, title.isUpright(t, 3))
 			require.True(t, title.isUpright(t, 4))
 			require.True(t, title.isUpright(t, 5))
-			if name != "sampled" {
-				title.editTitleData(t, func(data *reader.TitleData) { data.Description.Video.InheritedOrientations = nil })
-				require.ErrorContains(t, title.reviewProbeOfRevision2(t), "open GOPs did not inherit")
-			}
 		})
 	}
 }

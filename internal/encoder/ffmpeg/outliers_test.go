@@ -205,14 +205,6 @@ func TestLastFrameAfterAPauseIsNoOutlier(t *testing.T) {
 	}
 }
 
-func TestReviewFindsTimestampOutliers(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"TS video PTS", "MP4 negative offset", "Matroska video", "Matroska audio"} {
-		title := probeTitle(t, outlierSources[name].generateSource(t))
-		require.ErrorContains(t, title.reviewProbeOfRevision2(t), "wrong timestamp", name)
-	}
-}
-
 func TestFragmentedRecordingEndsWithItsLastFrame(t *testing.T) {
 	t.Parallel()
 	source := sparseSource{extension: "mp4", options: x264Options + " -c:a aac" + fragmentOptions, videoGap: interval{20, 297}}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -136,13 +135,6 @@ func TestUnplayablePassageIsNamed(t *testing.T) {
 	title := probeTitle(t, slices.Concat(recording, generateFile(t, "mkv", "-i %s", subRip), recording))
 	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "part 2 of the 3 joined recordings is not played")
 	require.Equal(t, listNumbers(0, 50), title.decodeSegment(t, 1))
-}
-
-func TestReviewFindsJoinedRecordings(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, joinedSource{extension: "ts", firstOptions: mainOptions, secondOptions: nextPIDOptions}.generateSource(t))
-	title.editTitleData(t, func(data *reader.TitleData) { data.Passages = nil })
-	require.ErrorIs(t, title.reviewProbeOfRevision2(t), segment.ErrSuperseded)
 }
 
 func TestLargeLiveRecordingJoinedWithAShortOne(t *testing.T) {

@@ -33,8 +33,6 @@ type titleProbe struct {
 	source           *io.SectionReader
 	file             source.File
 	readsEveryPacket bool
-	// storedVideo is that of the stored probe in a review, and otherwise nil.
-	storedVideo *media.Video
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
@@ -48,7 +46,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
 		data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames,
-		file: file, readsEveryPacket: e.readsEveryPacket, storedVideo: e.storedVideo,
+		file: file, readsEveryPacket: e.readsEveryPacket,
 	}
 	p.preloadEnds(ctx)
 	if err := classifyDescriptionError(p.describeSource(ctx)); err != nil {

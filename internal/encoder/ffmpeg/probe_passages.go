@@ -18,6 +18,9 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
+// maxDurationChange is the largest difference between two measurements of one duration.
+const maxDurationChange = 100 * time.Millisecond
+
 const (
 	// maxPassageRangeCount bounds the processes of a probe, and the size of the manifest.
 	maxPassageRangeCount = 1024

@@ -31,7 +31,7 @@ const (
 // adoptLargestPicture describes a video that starts small by the largest of the keyframes that may have another size.
 func (p *titleProbe) adoptLargestPicture(ctx context.Context) error {
 	video := p.data.Description.Video
-	if video.HasAllSizes = p.readsEveryPacket && p.storedVideo == nil; !transcode.CanExtendLadder(video) {
+	if video.HasAllSizes = p.readsEveryPacket; !transcode.CanExtendLadder(video) {
 		return nil
 	}
 	reader := &titleReader{Reader: &reader.Reader{

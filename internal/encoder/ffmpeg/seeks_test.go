@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -103,8 +102,6 @@ func TestSeeksInADTSWithInnerTags(t *testing.T) {
 			}
 		}
 		require.Empty(t, title.warnings.String())
-		title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[0].HasUnreliableSeeks = false })
-		require.ErrorContains(t, title.reviewProbeOfRevision2(t), "seeks in stream")
 	}
 }
 
@@ -125,7 +122,6 @@ func TestAVIWithDroppedFramesKeepsItsTimesAfterASeek(t *testing.T) {
 			}
 		}
 	}
-	require.ErrorContains(t, probeTitle(t, data).reviewProbeOfRevision2(t), "counted twice")
 }
 
 func TestRawAC3At44100HzDoesNotDrift(t *testing.T) {
@@ -147,15 +143,6 @@ func TestTrueHDInATransportStreamPlays(t *testing.T) {
 	title.expectDamageWithFFmpeg7(t, err)
 	require.Less(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 2))), float32(0.01))
 	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))[:4096]), float32(0.05))
-	title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[0].ProgramID = 0 })
-	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "other streams")
-}
-
-func TestReviewKeepsTrueHDWithoutASubstream(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateFile(t, "ts", "-f lavfi -i sine=d=4:r=48000 -ac 2 -c:a truehd -strict -2"))
-	title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[0].ProgramID = 0 })
-	require.NoError(t, title.reviewProbeOfRevision2(t))
 }
 
 func TestOggThatWasCutWithinAGOPPlaysItsAudio(t *testing.T) {

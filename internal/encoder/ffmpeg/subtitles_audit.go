@@ -54,10 +54,3 @@ func auditLongCues(ctx context.Context, job encoder.Job, data reader.TitleData, 
 	})
 	return cmp.Or(checkCount(), err)
 }
-
-func (r *review) checkLongCues(context.Context) error {
-	if index := r.current.Data.Matroska; index != nil && index.CountLongCues() > 0 {
-		return newDefect("a long subtitle without a cue point was missing after a seek")
-	}
-	return nil
-}

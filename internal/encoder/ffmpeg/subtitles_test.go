@@ -90,8 +90,6 @@ func TestClosedCaptionTrackBecomesWebVTT(t *testing.T) {
 	title := probeTitle(t, generateFile(t, "mov", "%s -i %s -map 0 -map 1 -c:s copy", longVideoInput, captions))
 	require.Equal(t, "00:00:00.000 --> 00:00:30.000\nOO\n\n", title.encodeCues(t, 0))
 	require.Equal(t, "00:00:50.000 --> 00:00:55.000\nOK\n\n", title.encodeCues(t, 27))
-	_, err := title.reviewOldestProbe(t)
-	require.NoError(t, err)
 }
 
 func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
@@ -128,7 +126,6 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	title := probeSource(10, "05")
 	require.False(t, title.NeedsAudit)
 	require.Equal(t, longCue, title.encodeCues(t, 4))
-	require.ErrorContains(t, title.reviewProbeOfRevision2(t), "long subtitle")
 
 	title = probeSource(24, "10")
 	require.NoError(t, title.runAudit(t.Context(), ignoreProgress))
@@ -166,8 +163,6 @@ func TestCaptionOfOver32SecondsIsInAllItsSegments(t *testing.T) {
 			require.Equal(t, "00:00:01.000 --> 00:02:30.000\nOO\n\n", title.encodeCues(t, index), "segment %d", index)
 		}
 		require.Empty(t, title.encodeCues(t, 76))
-		_, err := title.reviewOldestProbe(t)
-		require.ErrorContains(t, err, "caption")
 	}
 }
 
@@ -199,10 +194,9 @@ func TestRollingAndPaintedCaptionsNeedNoDistantChunk(t *testing.T) {
 	}
 }
 
-// generateCaptionRows returns 100 s with a row at each second. rowFormat has the commands around its text, and
-// modes the mode commands by second.
-func generateCaptionRows(t *testing.T, rowFormat string, modes map[int]string, frameSize string) []byte {
-	text, row := []byte("Scenarist_SCC V1.0\n\n"), fmt.Sprintf(rowFormat, strings.Repeat(" 4f4f", 12)[1:])
+// generateCaptionRows returns 100 s with a row at each second. modes has the mode commands by second.
+func generateCaptionRows(t *testing.T, modes map[int]string, frameSize string) []byte {
+	text, row := []byte("Scenarist_SCC V1.0\n\n"), "94ad 9470"+strings.Repeat(" 4f4f", 12)
 	for second := 1; second < 100; second++ {
 		text = fmt.Appendf(text, "00:%02d:%02d:00\t%s\n\n", second/60, second%60, strings.TrimSpace(modes[second]+" "+row))
 	}
@@ -219,9 +213,9 @@ func countCaptionRows(cues string) (rowCount int) {
 
 func TestRollUpCaptionsWithOneModeCommandKeepTheirRows(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, generateCaptionRows(t, "94ad 9470 %s", map[int]string{1: "9425", 3: "94a7"}, "64x64"))
+	title := probeTitle(t, generateCaptionRows(t, map[int]string{1: "9425", 3: "94a7"}, "64x64"))
 	require.Equal(t, 4, countCaptionRows(title.encodeCues(t, 40)))
-	title = probeTitle(t, generateCaptionRows(t, "94ad 9470 %s", map[int]string{1: "9426"}, "160x96"))
+	title = probeTitle(t, generateCaptionRows(t, map[int]string{1: "9426"}, "160x96"))
 	require.Equal(t, 3, countCaptionRows(title.encodeCues(t, 40)))
 	job := title.newJob(segment.NewTrack(segment.KindSubtitles, 0), 45, 46)
 	job.File = gappedFile{title.file, []source.Range{{Start: title.file.Size() / 5, End: title.file.Size() / 4}}}
@@ -229,34 +223,6 @@ func TestRollUpCaptionsWithOneModeCommandKeepTheirRows(t *testing.T) {
 		require.Equal(t, 3, countCaptionRows(string(data)))
 		return nil
 	}))
-}
-
-func TestReviewSupersedesOnlyCaptionsThatLostARow(t *testing.T) {
-	t.Parallel()
-	modes, track := map[int]string{1: "9426"}, segment.NewTrack(segment.KindSubtitles, 0)
-	for rowFormat, hasLostRow := range map[string]bool{"94ad 9470 %s": true, "942c 94ad 9470 %s": false} {
-		stored, err := probeTitle(t, generateCaptionRows(t, rowFormat, nil, "64x64")).encodeRun(t, track, 40, 41)
-		require.NoError(t, err)
-		title := probeTitle(t, generateCaptionRows(t, rowFormat, modes, "64x64"))
-		require.NoError(t, title.reviewProbeOfRevision2(t))
-		job := title.newJob(track, 40, 41)
-		job.File = resizedFile{job.File, maxSubtitleReviewBytes + 1}
-		if err = title.encoder.ReviewSegment(t.Context(), job, stored[0], 2); hasLostRow {
-			require.ErrorIs(t, err, segment.ErrSuperseded)
-		} else {
-			require.NoError(t, err)
-		}
-	}
-}
-
-// resizedFile reports another size.
-type resizedFile struct {
-	source.File
-	size int64
-}
-
-func (f resizedFile) Size() int64 {
-	return f.size
 }
 
 func TestEmbeddedSubtitlesInALegacyEncodingAreDecoded(t *testing.T) {

@@ -17,7 +17,7 @@ func requireWorkerError(t *testing.T, err error, script string) {
 	require.NotErrorIs(t, err, segment.ErrSuperseded, script)
 }
 
-func TestBrokenFFprobeFailsProbesEncodesAndReviews(t *testing.T) {
+func TestBrokenFFprobeFailsProbesAndEncodes(t *testing.T) {
 	scanned := signal{extension: "mkv", frameRate: 5}.generateSource(t)
 	channelChange := generateChannelChange(t, "anull", "pan=5.1|FL=c0")
 	title, scriptPath := probeTitle(t, channelChange), wrapProgram(t, "ffprobe")
@@ -33,7 +33,6 @@ func TestBrokenFFprobeFailsProbesEncodesAndReviews(t *testing.T) {
 		requireWorkerError(t, err, script)
 		_, err = title.encodeRun(t, firstAudioTrack, 1, 2)
 		requireWorkerError(t, err, script)
-		requireWorkerError(t, title.encoder.ReviewSegment(t.Context(), title.newJob(firstAudioTrack, 1, 2), nil, 1), script)
 	}
 }
 
@@ -83,14 +82,4 @@ func TestRestoredChunkSupersedesTheProbeThatLackedIt(t *testing.T) {
 	require.ErrorIs(t, err, segment.ErrSuperseded)
 	_, err = title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 0, 1))
 	require.ErrorIs(t, err, segment.ErrSuperseded)
-}
-
-func TestReviewThatLacksAChunkDoesNotPass(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateLargeSource(t, "mp4", "", 100))
-	missing := problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")
-	title.file.fault.Store(&missing)
-	title.encoder.readsEveryPacket, title.Manifest.RevisionLag = true, 1
-	_, err := title.encoder.Review(t.Context(), title.newJob(segment.TrackManifest, 1, 2))
-	require.ErrorIs(t, err, missing)
 }

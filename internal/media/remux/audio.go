@@ -20,8 +20,6 @@ const (
 	usualAudioBitsPerSecond = 128_000
 	// maxAudioShortfall is the longest time at either end of a title that is filled with silence.
 	maxAudioShortfall = 250 * time.Millisecond
-	// maxPhaseError is the number of samples by which rounded timestamps can change the phase that a probe finds.
-	maxPhaseError = 192
 	// maxDiscontinuityCount is the number of gaps and overlaps in a copied segment. More indicate another sample rate.
 	maxDiscontinuityCount = 4
 )

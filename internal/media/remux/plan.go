@@ -39,8 +39,6 @@ type Limits struct {
 	VideoBitsPerSecond int
 	// AudioBitsPerSecond is the highest bit rate of audio that is copied beside encoded video.
 	AudioBitsPerSecond int
-	// KeepsFixedTimescale is for a title whose stored original has videoTimescale.
-	KeepsFixedTimescale bool
 }
 
 // NewPlan decides which tracks of a title are copied. It sets manifest.Original, and
@@ -49,7 +47,7 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 	original := &manifest.Original
 	original.Refusals = map[segment.Track]string{}
 	plan := &Plan{Audio: map[int]audioPlan{}}
-	if video := source.Description.Video; video != nil && !limits.KeepsFixedTimescale {
+	if video := source.Description.Video; video != nil {
 		// After a switch between timescales, hls.js shifts its timeline by the reorder delay, which leaves a gap.
 		plan.Video.Timescale = int64(fmp4.NewVideoClock(video.FrameRate, false).Timescale)
 	}

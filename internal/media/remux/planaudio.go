@@ -3,7 +3,6 @@ package remux
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/aac"
@@ -48,16 +47,6 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	err = init.Encode(&encoded)
 	track.Track, track.FrameRate, track.InitSegment = track.Track.ToCopied(), getAudioFrameRate(audio), encoded.Bytes()
 	return track, plan, err
-}
-
-// AdoptAudioPlan replaces the plan of the audio track at ordinal by that
-// of stored, and reports whether the two differ at most by the rounding of timestamps.
-func (p *Plan) AdoptAudioPlan(stored *Plan, ordinal int) bool {
-	current := p.Audio[ordinal]
-	p.Audio[ordinal] = stored.Audio[ordinal]
-	distance := math.Abs(math.Remainder(float64(current.Phase-p.Audio[ordinal].Phase), samplesPerFrame))
-	current.Phase = p.Audio[ordinal].Phase
-	return current == p.Audio[ordinal] && distance <= maxPhaseError
 }
 
 func readAudioConfiguration(source *Source, audio *media.Audio) (*aac.AudioSpecificConfig, error) {

@@ -1,11 +1,6 @@
 package remux
 
 import (
-	"slices"
-
-	"github.com/Eyevinn/mp4ff/mp4"
-
-	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
@@ -30,20 +25,4 @@ func (p *Plan) BuildReplacement(source *Source, track *segment.TrackInfo, index 
 	// Firefox configures a new decoder with only the in-band parameter sets, and keeps it for the copied segments that follow.
 	pictures[0].data = h264.InsertParameterSets(pictures[0].data, p.Video.ParameterSets)
 	return fragment.Build(index, p.Video.buildSamples(pictures, start, end))
-}
-
-// MayBeReplacement reports whether stored, a segment of a copied track whose packets would not play, can be an encoded one.
-func (p *Plan) MayBeReplacement(track segment.Track, stored []byte) bool {
-	samples, err := fragment.ParseSamples(stored)
-	if err != nil || len(samples) == 0 {
-		return false
-	} else if track == segment.TrackOriginal {
-		sets := h264.NewParameterSets(p.Video.ParameterSets)
-		sets.AddPacket(samples[0].Data)
-		return sets.FindUnusedID() != p.FindUnusedParameterID()
-	}
-	channelCount := p.Audio[track.ToEncoded().Ordinal()].ChannelCount
-	return !slices.ContainsFunc(samples, func(sample mp4.FullSample) bool {
-		return audioframes.InferChannelConfiguration(sample.Data, channelCount) != channelCount
-	})
 }

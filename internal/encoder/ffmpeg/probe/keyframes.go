@@ -13,9 +13,6 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 )
 
-// mpegScanPacketCount reaches a keyframe after a seek in an MPEG stream, which ignores keyframes.
-const mpegScanPacketCount = 60
-
 // maxGOPFrameCount bounds the search for a keyframe.
 const maxGOPFrameCount = 2000
 
@@ -40,60 +37,31 @@ type Keyframe struct {
 	IsInterlaced       bool
 }
 
-// KeyframeScan is the result of Scanner.ScanKeyframes.
-type KeyframeScan struct {
-	Keyframes []Keyframe
-	// PacketTimes holds the PTS of each packet that was read.
-	PacketTimes []time.Duration
-	// SharedPacketCount counts the frames that start in the same container packet as the frame before them.
-	SharedPacketCount int
-	// FlaggedPacketCount counts the packets that the demuxer takes for keyframes.
-	FlaggedPacketCount int
-}
-
-// ScanKeyframes decodes the keyframes of a small source, or a sample of those of a large one.
-func (s Scanner) ScanKeyframes(ctx context.Context) (scan KeyframeScan, err error) {
-	intervals := s.formatIntervals(2)
-	if s.isComplete() && CanSkipToKeyframes(s.Description.Video) {
-		intervals = wholeSource
-	} else if s.Description.IsMPEG() {
-		intervals = s.formatIntervals(mpegScanPacketCount)
-	}
-	err = s.scanVideo(ctx, scan.addRecord, append([]string{"-read_intervals", intervals}, keyframeArguments...)...)
-	return scan, err
-}
+type keyframeList []Keyframe
 
 // SampleKeyframes returns the keyframes at which seeks to positions land or, without positions, all keyframes.
 // ffprobe 5.1 crashes at a stream that its analysis has not found, so a source without a stream list must be short.
 func (s Scanner) SampleKeyframes(ctx context.Context, positions ...time.Duration) ([]Keyframe, error) {
-	var scan KeyframeScan
+	var scan keyframeList
 	arguments := []string{"-f", s.Description.Format, "-analyzeduration", "100G"}
 	if len(positions) > 0 {
 		arguments = []string{"-read_intervals", formatPositions(positions, 2)}
 	}
 	err := s.scanVideo(ctx, scan.addRecord, append(arguments, keyframeArguments...)...)
-	return scan.Keyframes, err
+	return scan, err
 }
 
 // ListKeyframes returns the keyframes of the stream and the intervals that a command of ffprobe selects.
 func ListKeyframes(ctx context.Context, runner *process.Runner, command process.Command) ([]Keyframe, error) {
-	var scan KeyframeScan
+	var scan keyframeList
 	command.Arguments = slices.Concat(keyframeArguments, command.Arguments)
 	err := scanRecords(ctx, runner, command, scan.addRecord)
-	return scan.Keyframes, err
+	return scan, err
 }
 
-func (s *KeyframeScan) addRecord(record scanRecord) {
-	if !record.isFrame() {
-		instant, _ := record.getTime("pts_time")
-		if s.PacketTimes = append(s.PacketTimes, instant); record.getField("pos") == "N/A" {
-			s.SharedPacketCount++
-		}
-		if strings.HasPrefix(record.getField("flags"), "K") {
-			s.FlaggedPacketCount++
-		}
-	} else if record.getField("key_frame") == "1" {
-		s.Keyframes = append(s.Keyframes, parseFrame(record))
+func (l *keyframeList) addRecord(record scanRecord) {
+	if record.isFrame() && record.getField("key_frame") == "1" {
+		*l = append(*l, parseFrame(record))
 	}
 }
 

@@ -145,13 +145,3 @@ func (s Scanner) FindInheritedOrientations(ctx context.Context) (media.Orientati
 	}
 	return table, nil
 }
-
-// SampleOrientation is TrackOrientation for the first packets after a seek to each of positions.
-func (s Scanner) SampleOrientation(ctx context.Context, positions []time.Duration) (*container.OrientationTracker, error) {
-	packetCount, video := 2, s.Description.Video
-	if s.Description.IsMPEG() {
-		packetCount = mpegScanPacketCount
-	}
-	command := s.newStreamCommand(&video.Stream, "-read_intervals", formatPositions(positions, packetCount))
-	return TrackOrientation(ctx, s.Runner, command, video, container.InferPacketFormat(s.Description))
-}

@@ -1,7 +1,6 @@
 package matroska
 
 import (
-	"cmp"
 	"math"
 	"strings"
 	"time"
@@ -38,28 +37,6 @@ func describePCMTrack(audio *media.Audio, entry element, pages *container.Pages)
 		SampleRate: audio.SampleRate, BytesPerSecond: bytesPerSecond,
 		HeaderPage: pages.AddPages(buildFileHeader(int64(pcmTick), entry)),
 	}
-}
-
-// HasLacedPCM reports whether a PCMTrack has a laced block near the start of the file.
-func (i *Index) HasLacedPCM(reader *container.Reader) (isLaced bool, err error) {
-	const maxBlockCount = 200
-	isPCM := map[int64]bool{}
-	for _, track := range i.Tracks {
-		if track.PCM != nil {
-			isPCM[track.Number] = true
-		}
-	}
-	var readErr error
-	blockCount := 0
-	err = scanBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
-		if blockCount++; isPCM[trackNumber] {
-			var flags []byte
-			flags, readErr = reader.ReadRange(sample.Offset, flagsBytes)
-			isLaced = readErr == nil && flags[0]&lacingMask != 0
-		}
-		return len(isPCM) > 0 && !isLaced && readErr == nil && blockCount < maxBlockCount
-	})
-	return isLaced, cmp.Or(err, readErr)
 }
 
 // removeLacing reduces each sample of a PCM excerpt to its audio, which makes the frames of a block one packet.
