@@ -23,7 +23,8 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"Sidecars": testSidecars, "Rekey": testRekey, "SharedChunkReads": testSharedChunkReads,
 	"ChangeAfterAuthentication": testChangeAfterAuthentication, "SharedManifest": testSharedManifest,
 	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted, "UncachedCiphertext": testUncachedCiphertext,
-	"ConditionalReplacement": testConditionalReplacement,
+	"ConditionalReplacement": testConditionalReplacement, "Pass": testPass, "PassOverDamage": testPassOverDamage,
+	"StoredDigests": testStoredDigests,
 }
 
 func TestDirectoryConformance(t *testing.T) {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/source/sequential"
 )
 
 // fileOverheadBytes estimates the memory of a file without a manifest.
@@ -76,7 +78,20 @@ func (c *Catalog) openChunkedTitle(ctx context.Context, object objectstore.Objec
 }
 
 func (f *file) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	if pass := sequential.FindPass(ctx); pass != nil {
+		if count, isHandled, err := pass.ReadAt(f, buffer, offset); isHandled {
+			return count, err
+		}
+	}
 	return f.catalog.blocks.ReadAt(ctx, f.contentID, f.Content, buffer, offset)
+}
+
+// LoadPieces implements sequential.Content.
+func (f *file) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece] {
+	if title, isChunked := f.Content.(*sealed.ChunkedTitle); isChunked {
+		return title.LoadPieces(ctx)
+	}
+	return sequential.LoadRange(ctx, source.Range{End: f.Size()}, f.LoadBlocks)
 }
 
 func (f *file) IsEncrypted() bool { return f.identityID != "" }

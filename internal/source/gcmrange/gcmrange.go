@@ -40,7 +40,7 @@ func NewKey(secret []byte) (Key, error) {
 
 // ComputeDigests returns the concatenated digests of ciphertext, which consists of whole pieces.
 func (k Key) ComputeDigests(ciphertext []byte) []byte {
-	digests := make([]byte, 0, countPieces(int64(len(ciphertext)))*DigestBytes)
+	digests := make([]byte, 0, CountDigestBytes(int64(len(ciphertext))))
 	for piece := range slices.Chunk(ciphertext, PieceBytes) {
 		digests = k.gmac.Seal(digests, digestNonce, nil, piece)
 	}
@@ -61,7 +61,7 @@ type Message struct {
 
 // MatchesTag reports whether digests are those of the whole, authentic ciphertext of message.
 func (k Key) MatchesTag(message Message, digests []byte) bool {
-	if int64(len(digests)) != countPieces(message.Size)*DigestBytes || len(message.Nonce) == 0 {
+	if int64(len(digests)) != CountDigestBytes(message.Size) || len(message.Nonce) == 0 {
 		return false
 	}
 	hashKeyBytes := make([]byte, aes.BlockSize)
@@ -85,16 +85,19 @@ func (k Key) MatchesTag(message Message, digests []byte) bool {
 }
 
 // Decrypt writes the plaintext of ciphertext, which starts at offset of the message with nonce. It authenticates
-// nothing. offset is a multiple of aes.BlockSize, and the two slices overlap entirely or not at all.
+// nothing. The two slices overlap entirely or not at all.
 func (k Key) Decrypt(plaintext, ciphertext, nonce []byte, offset int64) {
 	counterBlock := k.computeTagMask(nonce)
 	k.block.Decrypt(counterBlock, counterBlock)
 	counterBytes := counterBlock[aes.BlockSize-4:]
 	// GCM's counter wraps at 32 bits, whereas that of cipher.NewCTR carries.
-	for counter := binary.BigEndian.Uint32(counterBytes) + 1 + uint32(offset/aes.BlockSize); len(ciphertext) > 0; counter = 0 {
+	counter, skippedBytes := binary.BigEndian.Uint32(counterBytes)+1+uint32(offset/aes.BlockSize), offset%aes.BlockSize
+	for ; len(ciphertext) > 0; counter, skippedBytes = 0, 0 {
 		binary.BigEndian.PutUint32(counterBytes, counter)
-		length := min(int64(len(ciphertext)), (1<<32-int64(counter))*aes.BlockSize)
-		cipher.NewCTR(k.block, counterBlock).XORKeyStream(plaintext, ciphertext[:length])
+		length := min(int64(len(ciphertext)), (1<<32-int64(counter))*aes.BlockSize-skippedBytes)
+		stream, skipped := cipher.NewCTR(k.block, counterBlock), make([]byte, skippedBytes)
+		stream.XORKeyStream(skipped, skipped)
+		stream.XORKeyStream(plaintext, ciphertext[:length])
 		plaintext, ciphertext = plaintext[length:], ciphertext[length:]
 	}
 }
@@ -108,4 +111,5 @@ func (k Key) computeTagMask(nonce []byte) []byte {
 	return aead.Seal(nil, nonce, nil, nil)
 }
 
-func countPieces(size int64) int64 { return (size + PieceBytes - 1) / PieceBytes }
+// CountDigestBytes returns the length of the digests of a ciphertext of size bytes.
+func CountDigestBytes(size int64) int64 { return (size + PieceBytes - 1) / PieceBytes * DigestBytes }

@@ -35,6 +35,9 @@ func TestAgreesWithTheStandardLibrary(t *testing.T) {
 		actual := make([]byte, message.Size-offset)
 		key.Decrypt(actual, ciphertext[offset:], message.Nonce, offset)
 		require.True(t, bytes.Equal(plaintext[offset:], actual))
+		unaligned := rapid.Int64Range(offset, message.Size-1).Draw(t, "unaligned offset")
+		key.Decrypt(actual, ciphertext[unaligned:], message.Nonce, unaligned)
+		require.True(t, bytes.HasPrefix(actual, plaintext[unaligned:]))
 
 		for index, field := range [][]byte{ciphertext[offset:], message.Nonce, message.Tag, message.AssociatedData} {
 			if len(field) > 0 {
@@ -56,8 +59,11 @@ func TestCounterWrapsAt32Bits(t *testing.T) {
 		key.block.Decrypt(counterBlock, key.computeTagMask(nonce))
 	}
 	_, data := sealMessage(key, nonce, plaintext, nil)
-	key.Decrypt(data, data, nonce, 0)
-	require.True(t, bytes.Equal(plaintext, data))
+	for _, offset := range []int64{0, 7} {
+		actual := bytes.Clone(data[offset:])
+		key.Decrypt(actual, actual, nonce, offset)
+		require.True(t, bytes.Equal(plaintext[offset:], actual))
+	}
 }
 
 func BenchmarkChunk(b *testing.B) {

@@ -72,7 +72,7 @@ func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (pla
 	withinChunk := source.Range{Start: blocks.Start - extent.Start, End: blocks.End - extent.Start}
 	chunk := *t.chunks[index]
 	if chunk.Name = t.getObjectName(index); chunk.Cipher == CipherGCM {
-		plaintext, err = t.gcm.readBlocks(ctx, t.Identity, &chunk, withinChunk)
+		plaintext, err = t.gcm.readBlocks(ctx, t.Identity, &chunk, t.locateRecords(index), withinChunk)
 	} else {
 		plaintext, err = chunk.readAgeUnits(ctx, t.store, chunk.getObject(), withinChunk)
 	}

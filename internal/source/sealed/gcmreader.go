@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
@@ -39,9 +40,11 @@ type GCMReader struct {
 
 // authenticChunk holds digests that match the tag of a chunk.
 type authenticChunk struct {
-	digests, nonce []byte
+	digests, nonce, tag []byte
 	// addresses holds, for each slice, the other worker that has cached it, if any.
-	addresses []string
+	addresses [maxSliceCount]string
+	// needsRecord is nil for digests that come from a record.
+	needsRecord *atomic.Bool
 }
 
 // NewGCMReader returns a reader that shares the authentication of chunks with the peers of holder.
@@ -55,7 +58,9 @@ func NewGCMReader(holder *SliceHolder, peerReadShare float64) *GCMReader {
 func (r *GCMReader) isShared(chunk *Chunk) bool { return r.peers != nil && chunk.Size > minSliceBytes }
 
 // readBlocks returns the plaintext of whole blocks within one slice of chunk, or ErrAuthentication.
-func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Chunk, blocks source.Range) ([]byte, error) {
+func (r *GCMReader) readBlocks(
+	ctx context.Context, identity Identity, chunk *Chunk, records chunkRecords, blocks source.Range,
+) ([]byte, error) {
 	key, err := gcmrange.NewKey(chunk.Key)
 	if err != nil {
 		return nil, err
@@ -78,11 +83,15 @@ func (r *GCMReader) readBlocks(ctx context.Context, identity Identity, chunk *Ch
 	}
 	authentic, err := r.chunks.Get(ctx, chunkID, otter.LoaderFunc[SliceID, authenticChunk](
 		func(ctx context.Context, _ SliceID) (authenticChunk, error) {
+			if stored, isFound := records.loadDigests(ctx); isFound {
+				return stored, nil
+			}
 			return r.authenticateChunk(ctx, identity, key, chunk, options)
 		}))
 	if err != nil {
 		return nil, err
 	}
+	records.offerDigests(ctx, authentic)
 	isAuthentic := func(ciphertext []byte) bool {
 		return int64(len(ciphertext)) == blocks.Length() && key.MatchesDigests(authentic.digests, ciphertext, blocks.Start)
 	}
@@ -127,21 +136,28 @@ func combineDigests(
 	key gcmrange.Key, chunk *Chunk, getDigests func(chunkSlice) (_ sliceDigests, address string, _ error),
 ) (authenticChunk, error) {
 	chunkSlices := chunk.listSlices()
-	results, combined := make([]sliceDigests, len(chunkSlices)), authenticChunk{addresses: make([]string, len(chunkSlices))}
+	results, addresses := make([]sliceDigests, len(chunkSlices)), [maxSliceCount]string{}
 	var requests errgroup.Group
 	for index, slice := range chunkSlices {
 		requests.Go(func() (err error) {
-			results[index], combined.addresses[index], err = getDigests(slice)
+			if results[index], addresses[index], err = getDigests(slice); !results[index].IsKept {
+				addresses[index] = ""
+			}
 			return err
 		})
 	}
 	if err := requests.Wait(); err != nil {
 		return authenticChunk{}, err
 	}
-	for index, result := range results {
-		if !result.IsKept {
-			combined.addresses[index] = ""
-		}
+	combined, err := verifyDigests(key, chunk, results)
+	combined.addresses, combined.needsRecord = addresses, &atomic.Bool{}
+	combined.needsRecord.Store(true)
+	return combined, err
+}
+
+// verifyDigests returns ErrAuthentication unless results, which cover chunk in order, match its tag.
+func verifyDigests(key gcmrange.Key, chunk *Chunk, results []sliceDigests) (combined authenticChunk, _ error) {
+	for _, result := range results {
 		combined.digests = append(combined.digests, result.Digests...)
 	}
 	message := gcmrange.Message{Size: chunk.Size, Nonce: chunk.Nonce, AssociatedData: chunk.AssociatedData, Tag: chunk.Tag}
@@ -149,7 +165,8 @@ func combineDigests(
 	if chunk.ETag != "" {
 		message.Nonce, message.Tag = results[0].StoredNonce, storedTag
 	}
-	if combined.nonce = message.Nonce; !bytes.Equal(storedTag, message.Tag) || !key.MatchesTag(message, combined.digests) {
+	combined.nonce, combined.tag = message.Nonce, message.Tag
+	if !bytes.Equal(storedTag, message.Tag) || !key.MatchesTag(message, combined.digests) {
 		return authenticChunk{}, ErrAuthentication
 	}
 	return combined, nil

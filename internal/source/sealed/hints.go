@@ -2,7 +2,6 @@ package sealed
 
 import (
 	"context"
-	"crypto/aes"
 	"sync"
 
 	"golang.org/x/crypto/chacha20"
@@ -56,13 +55,12 @@ func (c *Chunk) readGCMHint(ctx context.Context, store objectstore.RangeReader, 
 	if err != nil {
 		return nil, err
 	}
-	start := plaintext.Start - plaintext.Start%aes.BlockSize
-	data, err := objectstore.ReadBytes(ctx, store, c.getObject(), c.computeHeaderBytes()+start, plaintext.End-start)
+	data, err := objectstore.ReadBytes(ctx, store, c.getObject(), c.computeHeaderBytes()+plaintext.Start, plaintext.Length())
 	if err != nil {
 		return nil, err
 	}
-	key.Decrypt(data, data, c.Nonce, start)
-	return data[plaintext.Start-start:], nil
+	key.Decrypt(data, data, c.Nonce, plaintext.Start)
+	return data, nil
 }
 
 // readAgeHint stops at the end of the unit that holds plaintext.Start.

@@ -38,7 +38,7 @@ func decryptFirstBlock(t *testing.T, store objectstore.Store, text []byte) ([]by
 	if chunk.Cipher == CipherAge {
 		return chunk.readAgeUnits(t.Context(), store, chunk.getObject(), block)
 	}
-	return NewGCMReader(NewSliceHolder(store, nil, nil, 1<<20), 0).readBlocks(t.Context(), Identity{}, chunk, block)
+	return NewGCMReader(NewSliceHolder(store, nil, nil, 1<<20), 0).readBlocks(t.Context(), Identity{}, chunk, chunkRecords{}, block)
 }
 
 func TestManifestWrittenByAnotherProgram(t *testing.T) {

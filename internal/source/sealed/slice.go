@@ -2,8 +2,6 @@ package sealed
 
 import (
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -11,7 +9,6 @@ import (
 	"slices"
 
 	"filippo.io/age"
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/gcmrange"
@@ -72,9 +69,12 @@ func (c *Chunk) computeSliceBytes() int64 {
 	return max(divideIntoPieces(c.Size, maxSliceCount), minSliceBytes)
 }
 
-func (c *Chunk) listSlices() (list []chunkSlice) {
+func (c *Chunk) listSlices() []chunkSlice { return c.divide(c.computeSliceBytes()) }
+
+// divide requires sliceBytes to be a multiple of gcmrange.PieceBytes.
+func (c *Chunk) divide(sliceBytes int64) (list []chunkSlice) {
 	for offset := int64(0); offset < c.Size; offset = list[len(list)-1].End {
-		list = append(list, chunkSlice{c, source.Range{End: c.Size}.LocatePiece(offset, c.computeSliceBytes())})
+		list = append(list, chunkSlice{c, source.Range{End: c.Size}.LocatePiece(offset, sliceBytes)})
 	}
 	return list
 }
@@ -93,26 +93,17 @@ func (s chunkSlice) validate() error {
 
 // newMessageCipher returns the cipher of the messages between workers. Like a manifest, they open only with the identity.
 func newMessageCipher(secret age.Identity) cipher.AEAD {
-	// Both calls fail only for other key sizes.
-	key, _ := hkdf.Key(sha256.New, fmt.Append(nil, secret), nil, "playhead slice messages v1", chacha20poly1305.KeySize)
-	aead, _ := chacha20poly1305.NewX(key)
-	return aead
+	return deriveCipher(fmt.Append(nil, secret), "playhead slice messages v1")
 }
 
 // sealMessage encrypts an ownerRequest, or the answer to request.
 func (i Identity) sealMessage(message any, request []byte) []byte {
 	text, _ := json.Marshal(message) // No field can fail.
-	nonce := make([]byte, chacha20poly1305.NonceSizeX)
-	_, _ = rand.Read(nonce)
-	return i.messageCipher.Seal(nonce, nonce, text, request)
+	return sealBytes(i.messageCipher, text, request)
 }
 
 // openMessage reverses sealMessage, and reports whether it succeeded.
 func (i Identity) openMessage(message any, ciphertext, request []byte) bool {
-	const nonceBytes = chacha20poly1305.NonceSizeX
-	if len(ciphertext) < nonceBytes {
-		return false
-	}
-	text, err := i.messageCipher.Open(nil, ciphertext[:nonceBytes], ciphertext[nonceBytes:], request)
-	return err == nil && json.Unmarshal(text, message) == nil
+	text, isValid := openBytes(i.messageCipher, ciphertext, request)
+	return isValid && json.Unmarshal(text, message) == nil
 }

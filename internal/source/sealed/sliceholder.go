@@ -159,39 +159,31 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	}
 	h.sliceReadCount.Add(1)
 	defer h.sliceReadCount.Add(-1)
-	var summary []byte
+	var digests sliceDigests
 	if options.ShouldKeep {
-		summary, err = h.cacheSlice(ctx, id, slice, key)
+		digests, err = h.cacheSlice(ctx, id, slice, key)
 	} else {
-		summary, err = slice.scanRanges(ctx, h.store, key, options.PrefersFewRequests)
+		digests, err = slice.scanRanges(ctx, h.store, key, options.PrefersFewRequests)
 	}
 	if err != nil {
 		return sliceDigests{}, err
 	}
 	h.ReadBytes.Add(slice.Length())
-	_, nonceLength, tagLength := slice.locateStored()
-	tagOffset := len(summary) - tagLength
-	return sliceDigests{
-		StoredNonce: summary[:nonceLength], Digests: summary[nonceLength:tagOffset], StoredTag: summary[tagOffset:],
-		IsKept: options.ShouldKeep,
-	}, nil
+	digests.IsKept = options.ShouldKeep
+	return digests, nil
 }
 
-// cacheSlice reads slice into the cache, and returns the same as chunkSlice.scanRanges.
-func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSlice, key gcmrange.Key) ([]byte, error) {
+// cacheSlice reads slice into the cache.
+func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSlice, key gcmrange.Key) (sliceDigests, error) {
 	length, directory := slice.Length(), path.Dir(slice.Chunk.Name)
 	_ = h.loadingBytes.Acquire(ctx, directory, length) // ctx is never cancelled.
 	defer h.loadingBytes.Release(directory, length)
-	stored, nonceLength, tagLength := slice.locateStored()
-	cached := &cachedSlice{buffer: bufferpool.Get(int(stored.Length()))}
-	data := cached.buffer
-	if err := h.store.ReadRange(ctx, slice.Chunk.getObject(), data, stored.Start); err != nil {
-		return nil, err
+	cached, digests, err := slice.loadCiphertext(ctx, h.store, key)
+	if err != nil {
+		return sliceDigests{}, err
 	}
-	cached.ciphertext = data[nonceLength:][:length]
-	summary := slices.Concat(data[:nonceLength], key.ComputeDigests(cached.ciphertext), data[len(data)-tagLength:])
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.ciphertexts.Add(id, cached)
-	return summary, nil
+	return digests, nil
 }

@@ -35,10 +35,29 @@ func (s chunkSlice) locateStored() (stored source.Range, nonceLength, tagLength 
 	return stored, nonceLength, tagLength
 }
 
-// scanRanges returns the bytes of locateStored, with the ciphertext replaced by its digests.
+// splitSummary takes the bytes of locateStored, with the ciphertext replaced by its digests.
+func (s chunkSlice) splitSummary(summary []byte) sliceDigests {
+	_, nonceLength, tagLength := s.locateStored()
+	tagOffset := len(summary) - tagLength
+	return sliceDigests{StoredNonce: summary[:nonceLength], Digests: summary[nonceLength:tagOffset], StoredTag: summary[tagOffset:]}
+}
+
+// loadCiphertext reads s in one request.
+func (s chunkSlice) loadCiphertext(ctx context.Context, store objectstore.Store, key gcmrange.Key) (*cachedSlice, sliceDigests, error) {
+	stored, nonceLength, tagLength := s.locateStored()
+	data, err := objectstore.ReadBytes(ctx, store, s.Chunk.getObject(), stored.Start, stored.Length())
+	if err != nil {
+		return nil, sliceDigests{}, err
+	}
+	ciphertext := data[nonceLength : len(data)-tagLength]
+	summary := slices.Concat(data[:nonceLength], key.ComputeDigests(ciphertext), data[len(data)-tagLength:])
+	return &cachedSlice{data, ciphertext}, s.splitSummary(summary), nil
+}
+
+// scanRanges reads s without keeping its ciphertext.
 func (s chunkSlice) scanRanges(
 	ctx context.Context, store objectstore.Store, key gcmrange.Key, prefersFewRequests bool,
-) ([]byte, error) {
+) (sliceDigests, error) {
 	rangeBytes := max(divideIntoPieces(s.Length(), maxScanRequests), minScanBytes)
 	if prefersFewRequests {
 		rangeBytes = largeScanBytes
@@ -55,8 +74,10 @@ func (s chunkSlice) scanRanges(
 			return err
 		})
 	}
-	err := requests.Wait()
-	return slices.Concat(summaries...), err
+	if err := requests.Wait(); err != nil {
+		return sliceDigests{}, err
+	}
+	return s.splitSummary(slices.Concat(summaries...)), nil
 }
 
 func (s chunkSlice) summarizeStored(content io.Reader, key gcmrange.Key) ([]byte, error) {

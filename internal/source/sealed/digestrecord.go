@@ -1,0 +1,120 @@
+package sealed
+
+import (
+	"cmp"
+	"context"
+	"crypto/cipher"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+
+	"github.com/dimora/playhead/internal/source/gcmrange"
+)
+
+// A digest record is its format, and for each of its chunks the index, the length, and the sealed nonce, tag and digests.
+// Record i holds chunk i, and record MaxChunkCount + i all GCM chunks that start in group i of the plaintext.
+const (
+	digestRecordFormat = 1
+	digestGroupBytes   = 256 << 20
+	entryHeaderBytes   = 8
+)
+
+// DigestStore keeps the digest records of one version of a title. Nothing that it returns is trusted.
+type DigestStore interface {
+	// LoadRecord returns a read-only record, or nil if it is missing or would take longer than a read of its chunk.
+	LoadRecord(ctx context.Context, number uint32) []byte
+	// SaveRecord returns nil once a record with that number is durable.
+	SaveRecord(ctx context.Context, number uint32, record []byte) error
+	// OfferRecord may save a record in the background, and reports whether it tries to.
+	OfferRecord(number uint32, record []byte) bool
+}
+
+type digestStoreKey struct{}
+
+// WithDigestStore returns a context whose reads of GCM chunks use and add to the records of store.
+func WithDigestStore(ctx context.Context, store DigestStore) context.Context {
+	return context.WithValue(ctx, digestStoreKey{}, store)
+}
+
+func findDigestStore(ctx context.Context) DigestStore {
+	store, _ := ctx.Value(digestStoreKey{}).(DigestStore)
+	return store
+}
+
+// chunkRecords locates the digests of one chunk in the records of its title.
+type chunkRecords struct {
+	// chunk is the element of the manifest.
+	chunk              *Chunk
+	index, groupNumber uint32
+}
+
+func (t *ChunkedTitle) locateRecords(index int) chunkRecords {
+	start := t.endOffsets[index] - t.chunks[index].Size
+	return chunkRecords{t.chunks[index], uint32(index), MaxChunkCount + uint32(start/digestGroupBytes)}
+}
+
+// newCipher derives its key from that of the chunk, because whoever reads the digests can forge the chunk.
+// The records therefore outlast a rotation of the identity. associatedData binds them to the chunk's element of the manifest.
+func (r chunkRecords) newCipher() (_ cipher.AEAD, associatedData []byte) {
+	description := *r.chunk
+	description.Key = nil
+	associatedData, _ = json.Marshal(description) // No field can fail.
+	return deriveCipher(r.chunk.Key, "playhead block digests v1"), associatedData
+}
+
+// appendEntry adds the chunk to record, which may be nil.
+func (r chunkRecords) appendEntry(record []byte, authentic authenticChunk) []byte {
+	if record == nil {
+		record = []byte{digestRecordFormat}
+	}
+	aead, associatedData := r.newCipher()
+	entry := sealBytes(aead, slices.Concat(authentic.nonce, authentic.tag, authentic.digests), associatedData)
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(record, r.index), uint32(len(entry))), entry...)
+}
+
+// findEntry fails unless record holds an authentic entry of the chunk.
+func (r chunkRecords) findEntry(record []byte) (_ authenticChunk, isFound bool) {
+	if len(record) == 0 || record[0] != digestRecordFormat {
+		return authenticChunk{}, false
+	}
+	for record = record[1:]; len(record) >= entryHeaderBytes; {
+		index, length := binary.BigEndian.Uint32(record), int64(binary.BigEndian.Uint32(record[4:]))
+		if record = record[entryHeaderBytes:]; length > int64(len(record)) {
+			break
+		} else if index == r.index {
+			return r.openEntry(record[:length])
+		}
+		record = record[length:]
+	}
+	return authenticChunk{}, false
+}
+
+func (r chunkRecords) openEntry(entry []byte) (_ authenticChunk, isValid bool) {
+	aead, associatedData := r.newCipher()
+	text, isValid := openBytes(aead, entry, associatedData)
+	nonceBytes := cmp.Or(len(r.chunk.Nonce), gcmNonceBytes)
+	if !isValid || int64(len(text)-nonceBytes-tagBytes) != gcmrange.CountDigestBytes(r.chunk.Size) {
+		return authenticChunk{}, false
+	}
+	return authenticChunk{nonce: text[:nonceBytes], tag: text[nonceBytes:][:tagBytes], digests: text[nonceBytes+tagBytes:]}, true
+}
+
+// loadDigests tries the record of an indexed title, and then that of a chunk that playback has read.
+func (r chunkRecords) loadDigests(ctx context.Context) (_ authenticChunk, isFound bool) {
+	if store := findDigestStore(ctx); store != nil {
+		for _, number := range []uint32{r.groupNumber, r.index} {
+			if authentic, isFound := r.findEntry(store.LoadRecord(ctx, number)); isFound {
+				return authentic, true
+			}
+		}
+	}
+	return authenticChunk{}, false
+}
+
+// offerDigests stores digests that this worker has authenticated, unless an earlier read has done so.
+func (r chunkRecords) offerDigests(ctx context.Context, authentic authenticChunk) {
+	store := findDigestStore(ctx)
+	if store != nil && authentic.needsRecord != nil && authentic.needsRecord.Swap(false) {
+		authentic.needsRecord.Store(!store.OfferRecord(r.index, r.appendEntry(nil, authentic)))
+	}
+}

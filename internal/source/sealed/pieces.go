@@ -1,0 +1,96 @@
+package sealed
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/bufferpool"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/gcmrange"
+	"github.com/dimora/playhead/internal/source/sequential"
+)
+
+// LoadPieces implements sequential.Content. It stores the digests of the GCM chunks, and trusts no stored ones.
+func (t *ChunkedTitle) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece] {
+	return func(yield func(sequential.Piece) bool) {
+		group := &digestGroup{}
+		for index, chunk := range t.chunks {
+			extent := source.Range{Start: t.endOffsets[index] - chunk.Size, End: t.endOffsets[index]}
+			pieces := sequential.LoadRange(ctx, extent, t.LoadBlocks)
+			if chunk.Cipher == CipherGCM {
+				pieces = t.loadGCMPieces(ctx, index, extent.Start, group)
+			}
+			number := t.locateRecords(index).groupNumber
+			endsGroup := index+1 == len(t.chunks) || t.locateRecords(index+1).groupNumber != number
+			for piece := range pieces {
+				if wait := piece.Wait; endsGroup && piece.End == extent.End {
+					piece.Wait = func() error { return group.saveAfter(ctx, number, wait()) }
+				}
+				if !yield(piece) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// digestGroup collects the record of one group of chunks after another.
+type digestGroup struct{ record []byte }
+
+// saveAfter stores the record, and returns the result of the last piece of its group unless that fails.
+func (g *digestGroup) saveAfter(ctx context.Context, number uint32, result error) error {
+	record, store := g.record, findDigestStore(ctx)
+	g.record = nil
+	if store == nil || record == nil || sequential.EndsPass(result) {
+		return result
+	} else if err := store.SaveRecord(ctx, number, record); err != nil {
+		return err
+	}
+	return result
+}
+
+// loadGCMPieces keeps the ciphertext, so that only the bytes that are read are decrypted.
+func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64, group *digestGroup) iter.Seq[sequential.Piece] {
+	chunk := *t.chunks[index]
+	chunk.Name = t.getObjectName(index)
+	key, _ := gcmrange.NewKey(chunk.Key) // The manifest's validation has checked its length.
+	pieces := chunk.divide(sequential.PieceBytes)
+	results, loaded := make([]sliceDigests, len(pieces)), make([]*cachedSlice, len(pieces))
+	var requests errgroup.Group
+	var authentic authenticChunk
+	authenticate := sync.OnceValue(func() (err error) {
+		if err = requests.Wait(); err == nil {
+			authentic, err = verifyDigests(key, &chunk, results)
+		}
+		if err != nil {
+			return t.explainFailure(ctx, index, err)
+		}
+		group.record = t.locateRecords(index).appendEntry(group.record, authentic)
+		return nil
+	})
+	return func(yield func(sequential.Piece) bool) {
+		for number, piece := range pieces {
+			requests.Go(func() (err error) {
+				loaded[number], results[number], err = piece.loadCiphertext(ctx, t.store, key)
+				return err
+			})
+			if !yield(sequential.Piece{
+				Range: source.Range{Start: start + piece.Start, End: start + piece.End}, UnitBytes: chunk.Size, Wait: authenticate,
+				Copy: func(buffer []byte, offset int64) {
+					key.Decrypt(buffer, loaded[number].ciphertext[offset:][:len(buffer)], authentic.nonce, piece.Start+offset)
+				},
+				Release: func() {
+					if loaded[number] != nil {
+						bufferpool.Put(loaded[number].buffer)
+						loaded[number] = nil
+					}
+				},
+			}) {
+				return
+			}
+		}
+	}
+}
