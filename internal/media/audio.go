@@ -27,6 +27,8 @@ type Audio struct {
 	ChannelLayout string `json:"-"`
 	// Gains holds the stereo mix of each channel. It is nil if ffmpeg's downmix is right.
 	Gains []StereoGain `json:",omitempty"`
+	// IsLimited means that the stereo mix is not scaled down to fit full scale, so it needs a peak limiter.
+	IsLimited bool `json:",omitempty"`
 	// JoinsPrevious means that the stream holds a further channel of the track of the stream before it.
 	JoinsPrevious bool `json:",omitempty"`
 }

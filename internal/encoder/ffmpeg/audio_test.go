@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/cmplx"
+	"slices"
 	"strings"
 	"testing"
 
@@ -164,4 +165,50 @@ func TestAudioRunAcrossAChangeOfFormat(t *testing.T) {
 	track := probeTitle(t, testCase.generateRewrittenSource(t)).encodeTrack(t, firstAudioTrack, 4)
 	requireContiguousTimestamps(t, track)
 	require.NoError(t, testCase.audio.checkSamples(decodeSamples(t, track)[:5*48000]), "the format changes at 3.2 s")
+}
+
+func TestMasterKeepsItsLevelAndDoesNotClip(t *testing.T) {
+	t.Parallel()
+	// The other channels are silent, except from 1.9 s to 2.4 s, which includes a segment boundary.
+	const programme, burst = "0.5*sin(2*PI*400*t)", "0.9*sin(2*PI*400*t)*gt(t\\,1.9)*lt(t\\,2.4)"
+	for _, test := range []struct {
+		extension, layout string
+		channelCount      int
+	}{{"mkv", "7.1", 8}, {"mov", "7.1", 8}, {"mkv", "hexadecagonal", 16}} {
+		t.Run(test.extension+test.layout, func(t *testing.T) {
+			t.Parallel()
+			channels := programme + "|" + programme + strings.Repeat("|"+burst, test.channelCount-2)
+			title := probeTitle(t, generateFile(t, test.extension,
+				"-f lavfi -i aevalsrc=%s:c=%s:s=48000:d=4 -c:a pcm_s16le", channels, test.layout))
+			decodeLeft := func(runLength uint32) []float32 {
+				return decodeSamples(t, title.encodeTrack(t, firstAudioTrack, runLength))
+			}
+			separate, continuous := decodeLeft(1), decodeLeft(2)
+			require.Less(t, slices.Max(separate), float32(1))
+			for start := 4800; start < 180_000; start += 1200 {
+				require.InDelta(t, slices.Max(continuous[start:start+1200]), slices.Max(separate[start:start+1200]), 0.04, "sample %d", start)
+			}
+			for _, start := range []int{48_000, 144_000} {
+				require.InDelta(t, 0.5, slices.Max(separate[start:start+4800]), 0.03)
+			}
+			// A clipped sine has a higher mean square than half that of its peak.
+			var sumOfSquares float32
+			for _, sample := range separate[93_600:108_000] {
+				sumOfSquares += sample * sample
+			}
+			require.InDelta(t, 0.89*0.89/2, sumOfSquares/14_400, 0.02)
+		})
+	}
+}
+
+func TestProgramStreamAudioIsOrderedByStreamID(t *testing.T) {
+	t.Parallel()
+	for _, codec := range []string{"ac3", "mp2"} {
+		// The second stream starts earlier, so its packet comes first.
+		data := generateFile(t, "vob", "-f lavfi -i color=s=64x64:d=3 -itsoffset 0.3 %s %s -map 0 -map 1 -map 2 -c:a %s",
+			formatToneInput(0, 1, "mono"), formatToneInput(1, 1, "mono"), codec)
+		title := probeTitle(t, data)
+		require.Equal(t, []string{"[0] [0]", "[1] [1]"}, listAudibleTones(t, title))
+		require.True(t, title.Manifest.FindTrack(firstAudioTrack).IsDefault)
+	}
 }

@@ -228,7 +228,7 @@ func isVisiblePath(name string) bool {
 }
 
 func checkTitleName(name string) error {
-	if !isVisiblePath(name) || sidecarNamePattern.MatchString(name) {
+	if !isVisiblePath(name) || sidecarNamePattern.MatchString(name) && !unsupportedSidecarPattern.MatchString(name) {
 		return problem.Errorf(problem.TitleNotFound, "%.200q is not a title: it is a hidden file, a subtitle file or not a path", name)
 	}
 	return nil

@@ -104,7 +104,9 @@ func (c *Catalog) GetSidecarRevision(ctx context.Context, name string) (string, 
 	group.SetLimit(parallelSidecarStats)
 	for offset, sidecar := range sidecars[:len(revisions)] {
 		group.Go(func() (err error) {
-			revisions[offset][0] = sidecar.Name
+			if revisions[offset][0] = sidecar.Name; sidecar.Err != nil {
+				return nil
+			}
 			revisions[offset][1], isArchived[offset], err = c.readExactRevision(ctx, path.Join(path.Dir(name), sidecar.Name))
 			if isFaultOfSidecar(err) { // Its empty token hides no change of the others.
 				return ctx.Err()

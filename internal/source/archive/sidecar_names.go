@@ -16,8 +16,12 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
+// unsupportedExtensions are those of the subtitle files that only get a warning.
+const unsupportedExtensions = `sbv|sub|sup|smi|sami|ttml|ttml2|dfxp|itt|imsc|stl|scc|mcc|cap|pac|lrc|usf|jss|mpl2|srv[123]|json3|webvtt`
+
 var (
-	sidecarNamePattern = regexp.MustCompile(`\.(?i:srt|vtt|ass|ssa)(\.age)?$`)
+	sidecarNamePattern        = regexp.MustCompile(`\.(?i:srt|vtt|ass|ssa|` + unsupportedExtensions + `)(\.age)?$`)
+	unsupportedSidecarPattern = regexp.MustCompile(`\.(?i:` + unsupportedExtensions + `)(\.age)?$`)
 	// partTagPattern matches a tag such as ".part2", which names another title even if that is absent.
 	partTagPattern = regexp.MustCompile(`\.(?i:part|cd|disc) ?\d+\.`)
 	// unknownExtensionPattern matches ".vid", but not ".2019" or ".E01".
@@ -50,7 +54,8 @@ func listSuffixesOfTag(tag string) (suffixes []string) {
 	return suffixes
 }
 
-// findSidecars returns the Name and Suffix of each subtitle file of a title, sorted by Suffix.
+// findSidecars returns the Name and Suffix of each subtitle file of a title, sorted by Suffix, with unsupported formats last.
+// Those have Err.
 func (c *Catalog) findSidecars(ctx context.Context, titleName string) ([]source.Sidecar, error) {
 	directory, baseName := path.Split(titleName)
 	stem, extension := splitTitleName(baseName)
@@ -76,10 +81,18 @@ func (c *Catalog) findSidecars(ctx context.Context, titleName string) ([]source.
 			if sidecarNamePattern.MatchString(suffix) && !isForeign && !partTagPattern.MatchString(suffix) {
 				tags := strings.TrimPrefix(strings.TrimPrefix(trimAgeExtension(suffix), extension+"."), ".")
 				sidecars = append(sidecars, source.Sidecar{Name: stem + suffix, Suffix: "." + tags})
+				if unsupportedSidecarPattern.MatchString(suffix) {
+					sidecars[len(sidecars)-1].Err = errUnsupportedSidecar
+				}
 			}
 		}
 	}
 	slices.SortFunc(sidecars, func(a, b source.Sidecar) int {
+		if a.Err == nil && b.Err != nil {
+			return -1
+		} else if a.Err != nil && b.Err == nil {
+			return 1
+		}
 		return cmp.Or(cmp.Compare(a.Suffix, b.Suffix), cmp.Compare(a.Name, b.Name))
 	})
 	return slices.CompactFunc(sidecars, func(a, b source.Sidecar) bool {

@@ -16,6 +16,8 @@ const (
 	maxSidecarBytes = 32 << 20
 )
 
+var errUnsupportedSidecar = problem.Errorf(problem.UnsupportedMedia, "only .srt, .vtt, .ass and .ssa files are read: convert it to one")
+
 // ReadSidecars sets Sidecar.Err for a file that is damaged, forbidden or over the limits,
 // so that it does not stop the title from playing.
 func (f *file) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
@@ -30,6 +32,8 @@ func (f *file) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) {
 			sidecar.Err = problem.Errorf(problem.UnsupportedMedia,
 				"the title has %d subtitle files, and only the first %d are read", len(sidecars), maxSidecarCount)
 			return sidecars[:index+1], nil
+		} else if sidecar.Err != nil {
+			continue
 		}
 		sidecar.Data, sidecar.Err = f.readSidecar(ctx, path.Join(path.Dir(f.name), sidecar.Name), remainingBytes)
 		if sidecar.Err != nil && !isFaultOfSidecar(sidecar.Err) {

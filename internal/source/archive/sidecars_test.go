@@ -43,12 +43,14 @@ func testSidecars(t *testing.T, f *fixture) {
 
 	for _, suffix := range []string{
 		".mp4", ".mp4.srt", ".English - SDH.srt", ".en.1.srt", ".en.txt", ".mkv", ".mkv.de.srt", ".trailer.mov", ".trailer.en.srt",
+		".de.sbv", ".SUP", ".trailer.ttml",
 	} {
 		f.writeTitle("names/café"+suffix, []byte(suffix))
 	}
 	f.writeTitle(norm.NFD.String("names/café.fr.SRT"), []byte("decomposed"))
 	require.Equal(t, map[string]string{
 		".srt": ".mp4.srt", ".English - SDH.srt": ".English - SDH.srt", ".en.1.srt": ".en.1.srt", ".fr.SRT": "decomposed",
+		".de.sbv": "error", ".SUP": "error",
 	}, readSidecarTexts(t, f, "names/café.mp4"))
 }
 

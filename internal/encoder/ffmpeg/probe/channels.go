@@ -24,10 +24,12 @@ var (
 
 	// planarLayout matches the standard layouts without height channels.
 	planarLayout = regexp.MustCompile(`^(stereo|downmix|quad|hexagonal|octagonal|\d\.\d)(\(.*\))?$`)
-	channelList  = regexp.MustCompile(`^\d+ channels \((.+)\)$`)
+	// masterCodec matches the PCM of editing formats, whose muxers derive a surround layout from the number of channels.
+	masterCodec = regexp.MustCompile(`^pcm_[sfu]\d`)
+	channelList = regexp.MustCompile(`^\d+ channels \((.+)\)$`)
 )
 
-// assignChannels sets Audio.JoinsPrevious and Audio.Gains.
+// assignChannels sets Audio.JoinsPrevious, Audio.Gains and Audio.IsLimited.
 func assignChannels(description *media.Description) {
 	var track []*media.Audio
 	for _, audio := range description.Audio {
@@ -39,7 +41,24 @@ func assignChannels(description *media.Description) {
 	for _, track := range description.ListAudioTracks() {
 		if len(track) > 1 || !hasStandardLayout(track[0]) {
 			setGains(track)
+		} else {
+			track[0].IsLimited = track[0].ChannelCount > 2 && masterCodec.MatchString(track[0].Codec)
 		}
+	}
+}
+
+// sortProgramStreamAudio orders the audio of a program stream by stream number, which is part of the ID on a DVD.
+// ffprobe lists it by first packet, which differs between the files of one film.
+func sortProgramStreamAudio(description *media.Description) {
+	computeRank := func(audio *media.Audio) []int64 {
+		const firstMPEGAudioID, privateNumberMask = 0x1c0, 7
+		if audio.ID >= firstMPEGAudioID {
+			return []int64{audio.ID - firstMPEGAudioID, audio.ID}
+		}
+		return []int64{audio.ID & privateNumberMask, audio.ID}
+	}
+	if description.Format == media.FormatMPEGPS {
+		slices.SortStableFunc(description.Audio, func(a, b *media.Audio) int { return slices.Compare(computeRank(a), computeRank(b)) })
 	}
 }
 
@@ -70,7 +89,7 @@ func hasStandardLayout(audio *media.Audio) bool {
 		audio.ChannelCount <= maxDownmixChannelCount && planarLayout.MatchString(audio.ChannelLayout)
 }
 
-// setGains makes every channel of track audible, at a level at which their sum cannot clip.
+// setGains makes every channel of track audible. Any of them can be unused, so their number does not lower the level.
 func setGains(track []*media.Audio) {
 	var sum media.StereoGain
 	for streamOffset, audio := range track {
@@ -89,8 +108,14 @@ func setGains(track []*media.Audio) {
 			sum = media.StereoGain{sum[0] + gain[0], sum[1] + gain[1]}
 		}
 	}
-	peak := max(sum[0], sum[1]) / maxGain
+	peak := max(sum[0], sum[1])
+	isLimited := peak > 1 && !strings.HasPrefix(track[0].ChannelLayout, "ambisonic")
+	if isLimited {
+		peak = 1
+	}
+	peak /= maxGain
 	for _, audio := range track {
+		audio.IsLimited = isLimited
 		for channel, gain := range audio.Gains {
 			audio.Gains[channel] = media.StereoGain{gain[0] / peak, gain[1] / peak}
 		}

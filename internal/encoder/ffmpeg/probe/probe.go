@@ -131,6 +131,7 @@ func describeHead(
 	for _, stream := range description.ListMediaStreams() {
 		description.Start = min(description.Start, stream.Start.Round(time.Microsecond))
 	}
+	sortProgramStreamAudio(description)
 	assignChannels(description)
 	description.Warnings = listIgnoredStreams(description)
 	description.SetOrigin()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type AudioSource struct {
 	TryInputs InputIterator
 }
 
+func (s AudioSource) isLimited() bool { return len(s.Streams) > 0 && s.Streams[0].IsLimited }
+
 // EncodeAudio encodes the segments of an audio track. Time in which the source has no audio is silent.
 // The track states its sample rate and channels, and its packet 0 starts at sample phase of the media time.
 func EncodeAudio(ctx context.Context, job *Job, sources []AudioSource, phase int64) error {
@@ -50,8 +53,12 @@ func EncodeAudio(ctx context.Context, job *Job, sources []AudioSource, phase int
 	delay := ComputeFrameTime(segment.FrameRate{Frames: track.FrameRate.Frames, Seconds: 1}, phase)
 	firstPacket, endPacket := job.computeFirstFrame(job.Segments.Start), job.computeFirstFrame(job.Segments.End)
 	var spans []audioSpan
+	var margin int64
+	if slices.ContainsFunc(sources, AudioSource.isLimited) {
+		margin = limiterMarginPacketCount
+	}
 	addSpan := func(audio *media.Audio, source AudioSource) {
-		span := newAudioSpan(audio, track, source.Origin+delay, firstPacket-preRollPacketCount, endPacket+postRollPacketCount)
+		span := newAudioSpan(audio, track, source.Origin+delay, firstPacket-preRollPacketCount-margin, endPacket+postRollPacketCount+margin)
 		span.tryInputs = source.TryInputs
 		spans = append(spans, span)
 	}
@@ -64,12 +71,14 @@ func EncodeAudio(ctx context.Context, job *Job, sources []AudioSource, phase int
 		addSpan(&media.Audio{SampleRate: outputSampleRate, Stream: media.Stream{Start: math.MaxInt64}}, AudioSource{})
 	}
 	run, span := audioRun{Job: job, phase: phase, firstPacket: firstPacket - preRollPacketCount - primingPacketCount}, spans[0]
-	if len(spans) > 1 {
-		command, err := job.mixStreams(ctx, spans)
+	if len(spans) > 1 || margin > 0 {
+		samples, err := job.mixStreams(ctx, spans)
 		if err != nil {
 			return err
+		} else if margin > 0 {
+			samples = limitPeaks(samples)
 		}
-		return run.encodePackets(ctx, command, "anull")
+		return run.encodePackets(ctx, newSampleInput(samples), "anull")
 	}
 	return span.tryAudioInputs(ctx, func(in input.Input) error {
 		err := run.encodePackets(ctx, in.Command, span.buildFilter(in))
@@ -112,7 +121,7 @@ func (s audioSpan) tryAudioInputs(ctx context.Context, attempt func(input.Input)
 // because ffmpeg then restarts its filter graph, which loses the sample count.
 func (j *Job) decodeSeparately(ctx context.Context, span audioSpan, in input.Input) process.Command {
 	in.MayStartLate = false // The caller has seen that the input starts in time.
-	filter := fmt.Sprintf("%s,aresample=%d:%s", span.buildTimestampFilter(in), span.audio.SampleRate, downmixOptions)
+	filter := fmt.Sprintf("%s,aresample=%d:%s", span.buildTimestampFilter(in), span.audio.SampleRate, formatDownmixOptions(span.audio))
 	decoder := j.buildCommand(in.Command, filter, []string{"-c:a", "pcm_f32le", "-f", "nut"})
 	return process.Command{Arguments: []string{"-f", "nut", "-i", "pipe:0"}, Feed: j.pipeOutput(ctx, decoder)}
 }

@@ -26,8 +26,6 @@ const (
 	maxOutlierDistance = 100 * time.Millisecond
 	// lateInputMargin is how much audio after a span the resampler can need.
 	lateInputMargin = time.Second
-	// downmixOptions make aresample mix to stereo without clipping.
-	downmixOptions = "ochl=stereo:osf=fltp:rematrix_maxval=1"
 )
 
 var mpegAudioCodecs = []string{"mp1", "mp2", "mp3"}
@@ -113,7 +111,7 @@ func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	}
 	filter += s.buildGapFilters()
 	if s.audio.Gains != nil {
-		filter += "," + buildPanFilter(s.audio.Gains)
+		filter += "," + buildPanFilter(s.audio)
 	}
 	if s.audio.IsCut {
 		start := max(s.countSamples(s.audio.Start)-s.sourceStart, 0)
@@ -164,7 +162,7 @@ func buildRateChangeFilter() string {
 func (s audioSpan) buildResamplingFilter() string {
 	filter := fmt.Sprintf("aresample=%d:async=1:min_comp=0:min_hard_comp=%g:first_pts=0:%s,aresample=%d,"+
 		"apad,atrim=start_pts=%d:end_pts=%d",
-		s.audio.SampleRate, minAudioGap.Seconds(), downmixOptions, s.outputRate, s.outputStart, s.outputEnd)
+		s.audio.SampleRate, minAudioGap.Seconds(), formatDownmixOptions(s.audio), s.outputRate, s.outputStart, s.outputEnd)
 	if s.isMono {
 		filter += ",aresample=ochl=mono"
 	}

@@ -13,19 +13,31 @@ import (
 	"github.com/dimora/playhead/internal/media"
 )
 
+// formatDownmixOptions makes aresample mix to stereo. It scales the mix down so that it cannot clip, unless a limiter follows.
+func formatDownmixOptions(audio *media.Audio) string {
+	if audio.IsLimited {
+		return "ochl=stereo:osf=fltp:rematrix_maxval=1000"
+	}
+	return "ochl=stereo:osf=fltp:rematrix_maxval=1"
+}
+
 // buildPanFilter returns the filter that applies media.Audio.Gains.
-func buildPanFilter(gains []media.StereoGain) string {
+func buildPanFilter(audio *media.Audio) string {
 	var left, right []string
-	for channel, gain := range gains {
+	for channel, gain := range audio.Gains {
 		left = append(left, fmt.Sprintf("%f*c%d", gain[0], channel))
 		right = append(right, fmt.Sprintf("%f*c%d", gain[1], channel))
 	}
-	return "pan=stereo|c0=" + strings.Join(left, "+") + "|c1=" + strings.Join(right, "+")
+	filter := "pan=stereo|c0=" + strings.Join(left, "+") + "|c1=" + strings.Join(right, "+")
+	if audio.IsLimited {
+		return "aformat=sample_fmts=fltp," + filter // A sum of integer samples would clip.
+	}
+	return filter
 }
 
-// mixStreams returns an input that holds the sum of spans, which cover the same output samples.
+// mixStreams returns the interleaved stereo sum of spans, which cover the same output samples.
 // Each stream has its own process, because a seek lands at another sample in each.
-func (j *Job) mixStreams(ctx context.Context, spans []audioSpan) (process.Command, error) {
+func (j *Job) mixStreams(ctx context.Context, spans []audioSpan) ([]float32, error) {
 	sum := make([]float32, 2*(spans[0].outputEnd-spans[0].outputStart))
 	samples := make([]float32, len(sum))
 	for _, span := range spans {
@@ -41,14 +53,19 @@ func (j *Job) mixStreams(ctx context.Context, spans []audioSpan) (process.Comman
 			return nil
 		})
 		if err != nil {
-			return process.Command{}, err
+			return nil, err
 		}
 		for index, sample := range samples {
 			sum[index] += sample
 		}
 	}
+	return sum, nil
+}
+
+// newSampleInput returns an input that holds interleaved stereo samples.
+func newSampleInput(samples []float32) process.Command {
 	return process.Command{
 		Arguments: []string{"-f", "f32le", "-ar", strconv.Itoa(outputSampleRate), "-ac", "2", "-i", "pipe:0"},
-		Feed:      func(stdin io.Writer) error { return binary.Write(stdin, binary.LittleEndian, sum) },
-	}, nil
+		Feed:      func(stdin io.Writer) error { return binary.Write(stdin, binary.LittleEndian, samples) },
+	}
 }
