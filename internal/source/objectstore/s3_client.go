@@ -13,8 +13,8 @@ import (
 
 const (
 	s3Scheme = "s3://"
-	// maxIdleConnections covers the parallel read-ahead of a worker's slots, and the concurrent reads of an audit.
-	maxIdleConnections = 256
+	// maxIdleConnections covers the parallel read-ahead of a worker's slots, and the concurrent reads of its scans.
+	maxIdleConnections = 1024
 )
 
 // openS3 returns the store at BUCKET[/PREFIX]. It sends no request.
@@ -34,7 +34,7 @@ func openS3(bucketPath string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = maxIdleConnections
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
 	store := &s3Store{credentials: adapter, transport: transport, bucket: bucket, prefix: prefix}
 	return store, store.selectRegion(adapter.endpoint, adapter.endpoint.region)
 }

@@ -39,7 +39,10 @@ func loadAWSConfig(ctx context.Context) (aws.Config, error) {
 }
 
 func loadS3Environment(ctx context.Context) (*credentialAdapter, error) {
-	adapter := &credentialAdapter{profileTexts: readProfileFiles(), logs: rate.Sometimes{Interval: credentialLogInterval}}
+	adapter := &credentialAdapter{
+		profileTexts: readProfileFiles(), logs: rate.Sometimes{Interval: credentialLogInterval},
+		profileReads: rate.NewLimiter(profileReadsPerSecond, profileReadBurst),
+	}
 	return adapter, adapter.reloadLocked(ctx)
 }
 
