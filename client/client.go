@@ -18,7 +18,7 @@ import (
 
 // Client calls a gateway. It is safe for concurrent use. It never retries, except on another gateway.
 type Client struct {
-	// BaseURL is the scheme and authority of the gateway, such as "http://127.0.0.1:8080".
+	// BaseURL is the root of the gateway, such as "http://127.0.0.1:8080" or "https://example.com/video".
 	BaseURL string
 	// FallbackURLs lists the other gateways of the cluster. A call moves to the next one after a broken connection, an isolated
 	// response, a busy must window or 1 s of silence. Later calls start at the gateway that has answered.

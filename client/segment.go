@@ -66,7 +66,7 @@ func (c *Client) getSegmentFrom(ctx context.Context, target gateway, request Seg
 	if request.PrefixBytes > 0 {
 		byteRange = "bytes=0-" + strconv.Itoa(request.PrefixBytes-1)
 	}
-	requestURI := strings.TrimSuffix(request.URL+"?"+query.Encode(), "?")
+	requestURI := strings.TrimSuffix(trimPathPrefix(request.URL)+"?"+query.Encode(), "?")
 	response, err := c.sendRequest(ctx, target, http.MethodGet, requestURI, nil, byteRange)
 	if err != nil {
 		return Segment{}, err
@@ -102,7 +102,8 @@ func (c *Client) GetSegmentDurations(ctx context.Context, track Track) ([]time.D
 }
 
 func (c *Client) getSegmentDurationsFrom(ctx context.Context, target gateway, track Track) ([]time.Duration, error) {
-	response, err := c.sendRequest(ctx, target, http.MethodGet, path.Dir(track.SegmentURLTemplate)+"/playlist.m3u8", nil, "")
+	playlistPath := path.Dir(trimPathPrefix(track.SegmentURLTemplate)) + "/playlist.m3u8"
+	response, err := c.sendRequest(ctx, target, http.MethodGet, playlistPath, nil, "")
 	if err != nil {
 		return nil, err
 	}
@@ -119,4 +120,9 @@ func (c *Client) getSegmentDurationsFrom(ctx context.Context, target gateway, tr
 		}
 	}
 	return durations, lines.Err()
+}
+
+// trimPathPrefix removes a proxy's prefix from a URL of a Title. The base URL of each gateway has its own.
+func trimPathPrefix(titleURL string) string {
+	return titleURL[max(strings.LastIndex(titleURL, "/v1/titles/"), 0):]
 }

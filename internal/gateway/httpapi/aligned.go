@@ -33,7 +33,7 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 				return err
 			}
 			sources[offset] = object.Data
-			return s.Titles.CheckSealing(ctx, c.titleID, key.Title, object)
+			return s.Titles.CheckSealing(ctx, c.titleID, key.Title, object.IsSealed)
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -45,7 +45,9 @@ func (s *server) putDemand(c *call) error {
 		return err
 	}
 	if document.Subtitles != "" {
-		manifest = s.updateSubtitles(c, title, manifest)
+		if manifest, err = s.selectSessionSubtitles(c, title, manifest, document.Subtitles); err != nil {
+			return err
+		}
 	}
 	statement, err := buildStatement(&document, title, manifest.Manifest)
 	tracks, trackErr := selectTracks(&document, manifest.Manifest)

@@ -28,6 +28,8 @@ type fakeStore struct {
 	listingDelay time.Duration
 	listingCount int
 	listingErr   error
+	// inUse holds the last argument of SetInUse for each version.
+	inUse sync.Map
 }
 
 func (s *fakeStore) publishObject(key segment.Key, data []byte, isSealed bool) {
@@ -88,7 +90,7 @@ func (s *fakeStore) Read(ctx context.Context, entry model.Entry) (storeclient.Ob
 	return s.Get(ctx, entry.Key)
 }
 
-func (*fakeStore) SetInUse(segment.TitleVersion, bool) {}
+func (s *fakeStore) SetInUse(title segment.TitleVersion, isInUse bool) { s.inUse.Store(title, isInUse) }
 
 func (s *fakeStore) SubscribeRef(title segment.TitleRef) {
 	s.mutex.Lock()

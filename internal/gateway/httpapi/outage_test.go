@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -196,18 +195,32 @@ func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
 }
 
 func TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped(t *testing.T) {
-	var symptom error
 	runTest(t, func(h *harness) {
 		h = h.exhaustDeletionMarkers()
 		time.Sleep(time.Minute)
 		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
 		h = h.restartGateway()
 		h.startSourceOutage(h)
-		if h.sendGet(formatTrackURL(film, "0.m4s")).Code == 200 {
-			symptom = errors.New("a segment of the deleted title is served")
-		}
+		h.requireProblem(h.sendGet(formatTrackURL(film, "0.m4s")), 503, "busy")
 	})
-	knownbug.Expect(t, symptom)
+}
+
+func TestVersionWithExhaustedMarkersNeedsTheSource(t *testing.T) {
+	for _, track := range []segment.Track{segment.TrackDeletions, segment.TrackReplacements} {
+		runTest(t, func(h *harness) {
+			h.publishSegment(0)
+			for index := range uint32(64) {
+				h.store.publishObject(film.Key(track, index), []byte("marker"), false)
+			}
+			require.Equal(h, 200, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
+			for _, gateway := range []*harness{h.restartGateway(), h} {
+				gateway.startSourceOutage(h)
+				for _, url := range []string{filmURL, formatTrackURL(film, "0.m4s")} {
+					gateway.requireProblem(gateway.sendGet(url), 503, "busy")
+				}
+			}
+		})
+	}
 }
 
 func TestDeletionIsRecordedAgainWithExponentialBackoff(t *testing.T) {

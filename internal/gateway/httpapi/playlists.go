@@ -26,6 +26,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		return err
 	}
 	s.observePlaylist(c)
+	s.setSubtitleVersion(c, segment.TitleVersion{}) // The player starts again, with the current subtitles.
 	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
@@ -74,6 +75,7 @@ func (s *server) getMediaPlaylist(c *call) error {
 		return err
 	}
 	s.observePlaylist(c)
+	s.observeSubtitleRequest(c, key)
 	setPlaylistHeaders(c)
 	return playlist.WriteMedia(c.writer, manifest.Manifest, track, s.formatChildQuery(c))
 }

@@ -55,6 +55,9 @@ func (s *server) authorizeSegment(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.approveDelivery(c, manifest.IsSealed); err != nil {
+		return err
+	}
 	storage := "disk"
 	if manifest.IsSealed {
 		storage = "memory"

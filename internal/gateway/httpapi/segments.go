@@ -24,6 +24,7 @@ func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
 		return key, err
 	}
+	s.observeSubtitleRequest(c, key)
 	if key.Track.IsCopied() {
 		s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(now, c.titleID, key) })
 	} else if !key.Track.IsAligned() {
@@ -49,7 +50,6 @@ func (s *server) getSegment(c *call) error {
 		}
 		return err
 	}
-	title.MarkServed(key.Title)
 	var wait time.Duration
 	if !c.heldAt.IsZero() {
 		wait = time.Since(c.heldAt)

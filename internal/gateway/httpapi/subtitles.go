@@ -65,3 +65,36 @@ func (s *server) findSubtitleManifest(
 	}
 	return subtitles, replacement
 }
+
+// selectSessionSubtitles returns manifest with the subtitle tracks that the call's session plays, which outlast a change of the
+// sidecars. For a session without any, those are the current ones or, if they lack trackName, the latest that had it.
+func (s *server) selectSessionSubtitles(
+	c *call, title segment.TitleRef, manifest titles.Manifest, trackName string,
+) (selected titles.Manifest, err error) {
+	track, err := segment.ParseTrack(trackName)
+	if err != nil || track.Kind() != segment.KindSubtitles {
+		return manifest, nil //nolint:nilerr // selectTracks names the cause.
+	}
+	var played segment.TitleVersion
+	s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { played = v.SubtitleVersion })
+	selected, isFound := s.Titles.FindSubtitleTrack(c.getContext(), title, manifest, played.Key(track, 0))
+	if !isFound {
+		if selected = s.updateSubtitles(c, title, manifest); selected.FindTrack(track) == nil {
+			selected, err = s.Titles.FindRemovedSubtitleTrack(c.getContext(), title, manifest, track)
+		}
+	}
+	if info := selected.FindTrack(track); info != nil {
+		s.setSubtitleVersion(c, info.GetKey(title.TitleVersion, 0).Title)
+	}
+	return selected, err
+}
+
+func (s *server) observeSubtitleRequest(c *call, key segment.Key) {
+	if key.Track.Kind() == segment.KindSubtitles {
+		s.setSubtitleVersion(c, key.Title)
+	}
+}
+
+func (s *server) setSubtitleVersion(c *call, version segment.TitleVersion) {
+	s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.SubtitleVersion = version })
+}

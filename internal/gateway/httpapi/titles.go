@@ -81,6 +81,10 @@ func (s *server) lookUpName(c *call, name string) ([]string, error) {
 }
 
 func (s *server) getTitle(c *call) error {
+	prefix, err := parsePathPrefix(c.request.Header)
+	if err != nil {
+		return err
+	}
 	title, manifest, err := s.resolveAllTracks(c)
 	if err != nil {
 		return err
@@ -94,6 +98,7 @@ func (s *server) getTitle(c *call) error {
 		Original:       describeOriginal(title, manifest.Manifest),
 		Warnings:       manifest.Warnings,
 	}
+	addPathPrefix(&document, prefix)
 	return c.writeJSON(document)
 }
 

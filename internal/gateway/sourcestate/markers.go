@@ -194,6 +194,16 @@ func (t *Tracker) HasMarker(ctx context.Context, id string, version segment.Titl
 	return isFound
 }
 
+// hasExhaustedMarkers reports whether a version of title id is unmarked in a track in which addMarker can have withheld a mark.
+func (t *Tracker) hasExhaustedMarkers(id string, version segment.TitleVersion) bool {
+	title := t.config.View.AcquireTitle(id, version)
+	defer title.Release()
+	isExhausted := func(track segment.Track) bool {
+		return countMarkers(title, track) >= maxMarkerCount && !isMarked(title, track)
+	}
+	return isExhausted(segment.TrackDeletions) || isExhausted(segment.TrackReplacements)
+}
+
 func isMarked(title *storeview.Title, track segment.Track) bool {
 	return countMarkers(title, track)%2 == 1
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/sealed"
@@ -71,21 +70,27 @@ func (t *Tracker) RequirePresence(ctx context.Context, id string, version segmen
 	if status.Err == nil {
 		return status.Value.NotFoundErr
 	} else if status.Value.IsNewerThanMarkers() {
-		if status.Value.HasTitle() && t.HasMarker(ctx, id, version, segment.TrackDeletions) {
+		if !status.Value.HasTitle() {
+			return status.Value.NotFoundErr
+		} else if t.HasMarker(ctx, id, version, segment.TrackDeletions) {
 			return status.Err // Only the source can tell whether the marker or the status is outdated.
 		}
-		return status.Value.NotFoundErr
-	}
-	if isDeleted, err := t.readMarker(ctx, id, version, segment.TrackDeletions); err != nil || !isDeleted {
+	} else if isDeleted, err := t.readMarker(ctx, id, version, segment.TrackDeletions); err != nil {
 		return err
+	} else if isDeleted {
+		return problem.Errorf(problem.TitleNotFound, "title %q was deleted from the source", id)
 	}
-	return problem.Errorf(problem.TitleNotFound, "title %q was deleted from the source", id)
+	if t.hasExhaustedMarkers(id, version) {
+		return problem.Errorf(problem.Busy,
+			"gateways have disagreed about title %q, so only the source can confirm this version: %s", id, status.Err.Error())
+	}
+	return nil
 }
 
-// CheckSealing fails if object, of a version of title id, is in clear although the title is encrypted. Only
+// CheckSealing fails if an object of a version of title id is in clear although the title is encrypted. Only
 // sealed objects are authenticated, so the store could have forged it. An earlier version may have been a plain file.
-func (t *Tracker) CheckSealing(ctx context.Context, id string, version segment.TitleVersion, object *storeview.Object) error {
-	if object.IsSealed || t.describer != nil {
+func (t *Tracker) CheckSealing(ctx context.Context, id string, version segment.TitleVersion, isSealed bool) error {
+	if isSealed || t.describer != nil {
 		return nil
 	}
 	if !sealed.IsEncryptedName(id) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -55,6 +56,39 @@ func (r *Resolver) findEarlierSubtitleVersion(
 	}
 	subtitles, err = r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(manifest.Origin.SidecarRevision, r.config.Profile))
 	return subtitles, err == nil && subtitles.Version == version
+}
+
+// FindSubtitleTrack returns manifest, that of title, with the subtitles of the version in key, if that has the track of key.
+func (r *Resolver) FindSubtitleTrack(
+	ctx context.Context, title segment.TitleRef, manifest Manifest, key segment.Key,
+) (_ Manifest, isFound bool) {
+	if key.Title.TitleHash != title.TitleHash {
+		return manifest, false
+	} else if key.Title != title.TitleVersion {
+		subtitles, isOpen := r.findEarlierSubtitleVersion(ctx, title, key.Title.Version)
+		replacement, err := r.GetManifest(ctx, title.ID, key.Title, func() error { return model.ErrNotFound })
+		if !isOpen || err != nil {
+			return manifest, false
+		}
+		manifest = manifest.ReplaceSubtitles(subtitles, replacement)
+	}
+	return manifest, manifest.FindTrack(key.Track) != nil
+}
+
+// FindRemovedSubtitleTrack is FindSubtitleTrack for the last probed version that has track. Without one it returns manifest.
+func (r *Resolver) FindRemovedSubtitleTrack(
+	ctx context.Context, title segment.TitleRef, manifest Manifest, track segment.Track,
+) (Manifest, error) {
+	versions := r.listStoredVersions(ctx, title.ID)
+	for _, stored := range versions {
+		if earlier, isFound := r.FindSubtitleTrack(ctx, title, manifest, stored.title.Key(track, 0)); isFound {
+			return earlier, nil
+		}
+	}
+	if len(versions) == 0 && r.describer == nil {
+		return manifest, problem.Errorf(problem.Busy, "the store did not list the earlier subtitles of title %q", title.ID)
+	}
+	return manifest, nil
 }
 
 // ReplaceSubtitles returns m with the subtitle tracks and the warnings of replacement, the manifest of version.

@@ -68,6 +68,9 @@ func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
 
 // Viewer is the state of one session. It is not safe for concurrent use.
 type Viewer struct {
+	// SubtitleVersion is the version whose subtitle URLs the player uses, or zero if that is unknown.
+	SubtitleVersion segment.TitleVersion
+
 	sink    Sink
 	firstID demand.ID
 	session demand.Session
