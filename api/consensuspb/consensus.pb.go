@@ -188,8 +188,8 @@ type Message struct {
 	// The fields of the model.Position of the sender's index.
 	AppliedIndex uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	EpochId      uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
-	// The commit index on the sender's disk. Earlier releases omit it. A message without a body only reports these two.
-	SyncedCommit *uint64 `protobuf:"varint,16,opt,name=synced_commit,json=syncedCommit,proto3,oneof" json:"synced_commit,omitempty"`
+	// The commit index on the sender's disk. A message without a body only reports these two.
+	SyncedCommit uint64 `protobuf:"varint,16,opt,name=synced_commit,json=syncedCommit,proto3" json:"synced_commit,omitempty"`
 	// The highest commit index that the sender knows to be on the disks of a majority.
 	StableIndex   uint64 `protobuf:"varint,17,opt,name=stable_index,json=stableIndex,proto3" json:"stable_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -353,8 +353,8 @@ func (x *Message) GetEpochId() uint64 {
 }
 
 func (x *Message) GetSyncedCommit() uint64 {
-	if x != nil && x.SyncedCommit != nil {
-		return *x.SyncedCommit
+	if x != nil {
+		return x.SyncedCommit
 	}
 	return 0
 }
@@ -483,11 +483,9 @@ type Poll struct {
 	// know them all, and must still accept a declaration that one is lost.
 	PolledNodes uint32 `protobuf:"varint,6,opt,name=polled_nodes,json=polledNodes,proto3" json:"polled_nodes,omitempty"`
 	// The sender has completed no recovery since its log was created, as on a replacement disk.
-	IsBlank bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
-	// The sender knows Refusal.DUPLICATE. Formats before 7 take it for DIVERGED_HISTORY, and exit.
-	AcceptsDuplicateRefusal bool `protobuf:"varint,8,opt,name=accepts_duplicate_refusal,json=acceptsDuplicateRefusal,proto3" json:"accepts_duplicate_refusal,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	IsBlank       bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Poll) Reset() {
@@ -565,13 +563,6 @@ func (x *Poll) GetPolledNodes() uint32 {
 func (x *Poll) GetIsBlank() bool {
 	if x != nil {
 		return x.IsBlank
-	}
-	return false
-}
-
-func (x *Poll) GetAcceptsDuplicateRefusal() bool {
-	if x != nil {
-		return x.AcceptsDuplicateRefusal
 	}
 	return false
 }
@@ -1048,7 +1039,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\x80\x06\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xe9\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -1067,14 +1058,13 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusal\x12M\n" +
 	"\x0eremoval_notice\x18\x0f \x01(\v2$.playhead.consensus.v1.RemovalNoticeH\x00R\rremovalNotice\x12#\n" +
 	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x19\n" +
-	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x12(\n" +
-	"\rsynced_commit\x18\x10 \x01(\x04H\x01R\fsyncedCommit\x88\x01\x01\x12!\n" +
+	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x12#\n" +
+	"\rsynced_commit\x18\x10 \x01(\x04R\fsyncedCommit\x12!\n" +
 	"\fstable_index\x18\x11 \x01(\x04R\vstableIndexB\x06\n" +
-	"\x04bodyB\x10\n" +
-	"\x0e_synced_commit\"4\n" +
+	"\x04body\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd1\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9b\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12!\n" +
@@ -1083,8 +1073,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
 	"fetchAfter\x12!\n" +
 	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
-	"\bis_blank\x18\a \x01(\bR\aisBlank\x12:\n" +
-	"\x19accepts_duplicate_refusal\x18\b \x01(\bR\x17acceptsDuplicateRefusal\"\xd3\x04\n" +
+	"\bis_blank\x18\a \x01(\bR\aisBlankJ\x04\b\b\x10\t\"\xd3\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +

@@ -435,14 +435,12 @@ type Assignment struct {
 	// The changes of the healthy workers' addresses since the previous message, as in SchedulerState.worker_changes.
 	PeerChanges map[string]bool `protobuf:"bytes,14,rep,name=peer_changes,json=peerChanges,proto3" json:"peer_changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The receiver's address in peer_changes. It is set in the first message of a stream.
-	OwnAddress string `protobuf:"bytes,15,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
-	// The lowest NodeState.probe_revision of the connected workers.
-	MinProbeRevision uint32  `protobuf:"varint,16,opt,name=min_probe_revision,json=minProbeRevision,proto3" json:"min_probe_revision,omitempty"`
-	QueueSlackUs     int64   `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
-	HasBackground    bool    `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
-	Joins            []*Join `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	OwnAddress    string  `protobuf:"bytes,15,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	QueueSlackUs  int64   `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
+	HasBackground bool    `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
+	Joins         []*Join `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -515,13 +513,6 @@ func (x *Assignment) GetOwnAddress() string {
 		return x.OwnAddress
 	}
 	return ""
-}
-
-func (x *Assignment) GetMinProbeRevision() uint32 {
-	if x != nil {
-		return x.MinProbeRevision
-	}
-	return 0
 }
 
 func (x *Assignment) GetQueueSlackUs() int64 {
@@ -933,7 +924,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"Truncation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xd8\x04\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xb0\x04\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -944,14 +935,13 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vtruncations\x18\x04 \x03(\v2!.playhead.scheduler.v1.TruncationR\vtruncations\x12U\n" +
 	"\fpeer_changes\x18\x0e \x03(\v22.playhead.scheduler.v1.Assignment.PeerChangesEntryR\vpeerChanges\x12\x1f\n" +
 	"\vown_address\x18\x0f \x01(\tR\n" +
-	"ownAddress\x12,\n" +
-	"\x12min_probe_revision\x18\x10 \x01(\rR\x10minProbeRevision\x12$\n" +
+	"ownAddress\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
 	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x121\n" +
 	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\x1a>\n" +
 	"\x10PeerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\f\x10\r\"\xcc\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11\"\xcc\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

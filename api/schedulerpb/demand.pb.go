@@ -258,12 +258,10 @@ func (x *Demand) GetCopiesAudio() bool {
 
 // NodeState is what a gateway or worker says about itself for the cluster status.
 type NodeState struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Version    string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	IsDraining bool                   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	Fault      string                 `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
-	// The segment.ProbeRevision of a worker. It is absent up to revision 2.
-	ProbeRevision uint32 `protobuf:"varint,4,opt,name=probe_revision,json=probeRevision,proto3" json:"probe_revision,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsDraining    bool                   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	Fault         string                 `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,13 +315,6 @@ func (x *NodeState) GetFault() string {
 		return x.Fault
 	}
 	return ""
-}
-
-func (x *NodeState) GetProbeRevision() uint32 {
-	if x != nil {
-		return x.ProbeRevision
-	}
-	return 0
 }
 
 // An empty batch is a heartbeat.
@@ -777,13 +768,12 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\rsession_state\x18\x0e \x01(\rR\fsessionState\x12#\n" +
 	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x12!\n" +
 	"\fcopies_audio\x18\x10 \x01(\bR\vcopiesAudioJ\x04\b\t\x10\n" +
-	"\"\x83\x01\n" +
+	"\"b\n" +
 	"\tNodeState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05fault\x12%\n" +
-	"\x0eprobe_revision\x18\x04 \x01(\rR\rprobeRevision\"\xc9\x02\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05faultJ\x04\b\x04\x10\x05\"\xc9\x02\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +

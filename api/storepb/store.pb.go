@@ -1725,7 +1725,7 @@ type WatchResponse struct {
 	IsRolledBack bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The store's latest segment.Series.
 	Series uint32 `protobuf:"fixed32,6,opt,name=series,proto3" json:"series,omitempty"`
-	// The series that have ended. Earlier releases omit them.
+	// The series that have ended.
 	EndedSeries   []uint32 `protobuf:"fixed32,7,rep,packed,name=ended_series,json=endedSeries,proto3" json:"ended_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

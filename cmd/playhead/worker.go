@@ -169,7 +169,6 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 			},
 			Listener: listener, Remuxer: tasks, IsBusy: urgency.IsBusy, Peers: peers, Stalls: stalls,
 			Slices: sliceServer, OnPeers: sliceClient.SetPeers, FindNextHop: sliceClient.FindNextHop,
-			OnMinProbeRevision: tasks.RecordMinProbeRevision,
 		})
 	})
 }

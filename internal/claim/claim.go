@@ -49,7 +49,7 @@ type Claim struct {
 	IsBlocking bool
 	// IsInputBound means that the claim mostly waits for its source, so it runs without a slot.
 	IsInputBound bool
-	// NeedsCompleteProbe fails a probe that lacks a chunk with IncompleteProbeMessage, because another worker may read that.
+	// NeedsCompleteProbe fails a probe that lacks a chunk with problem.IncompleteProbe, because another worker may read that.
 	NeedsCompleteProbe bool
 	// AudioSegments of the copied AudioTrack lie within Segments. The worker also publishes them, and reports no Outcome.
 	AudioTrack    segment.Track
@@ -57,9 +57,6 @@ type Claim struct {
 	// OtherParts is set for the last part that is claimed. Its worker prefetches them, and gets the Join.
 	OtherParts []PartLocation
 }
-
-// IncompleteProbeMessage ends the error that Claim.NeedsCompleteProbe causes.
-const IncompleteProbeMessage = "the probe has found a missing or damaged chunk, which another worker must confirm"
 
 // PartLocation names the claim for a part, and the Registration.Address of its worker.
 type PartLocation struct {

@@ -127,6 +127,7 @@ func newFromConfig(role string, config Config) (*Node, error) {
 		return nil, err
 	}
 	node := New(config.Name, slog.New(slog.NewJSONHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: level})))
+	transport.Logger = node.Logger
 	node.Transport, node.IsInsecure = transport, config.Security.IsInsecure
 	node.registerMetrics()
 	return node, nil

@@ -26,6 +26,8 @@ const (
 	SourceArchived Code = "source_archived"
 	// SourceUnavailable means that a read of the source failed or timed out.
 	SourceUnavailable Code = "source_unavailable"
+	// IncompleteProbe means that a probe has found a missing or damaged chunk, which another worker must confirm.
+	IncompleteProbe Code = "incomplete_probe"
 	// StoreFull means that the store refuses publishes for lack of disk space.
 	StoreFull Code = "store_full"
 	// Busy means that the request could not be served in time.

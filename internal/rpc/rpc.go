@@ -5,6 +5,7 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"time"
 
@@ -36,6 +37,8 @@ type Transport struct {
 	ExpiresAt time.Time
 	// IsInsecure allows plaintext on any address.
 	IsInsecure bool
+	// Logger, if set, reports the peers that have another Protocol.
+	Logger *slog.Logger
 	// DialContext replaces TCP, for example by a simulated network, unless it is nil.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -50,7 +53,8 @@ func (t Transport) getCredentials() credentials.TransportCredentials {
 // NewServer returns a server without services.
 func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append(options,
-		grpc.Creds(t.getCredentials()),
+		grpc.Creds(t.newCredentials(Protocol)),
+		grpc.InTapHandle(refuseMismatch),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
@@ -75,7 +79,7 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 		dialContext = processDialer.dialAddress
 	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(t.getCredentials()),
+		grpc.WithTransportCredentials(t.newCredentials(Protocol)),
 		grpc.WithNoProxy(),
 		grpc.WithContextDialer(dialContext),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),

@@ -19,7 +19,8 @@ func TestServeDoesNotWaitForAConnectionWithoutAHandshake(t *testing.T) {
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = connection.Read(make([]byte, 1)) // The server sends its settings first.
+	require.NoError(t, Transport{}.newCredentials(Protocol).writePreamble(connection))
+	_, err = connection.Read(make([]byte, 1)) // The server answers, and then waits for the HTTP/2 preface.
 	require.NoError(t, err)
 	cancel()
 	select {

@@ -83,8 +83,6 @@ type server struct {
 	dispatcher *dispatch.Dispatcher
 	gateways   map[dispatch.GatewayID]*gateway
 	workers    map[dispatch.WorkerID]*workerStream
-	// minProbeRevision is schedulerpb.Assignment.MinProbeRevision.
-	minProbeRevision uint32
 	// workerAddresses holds the number of listed streams of each worker address.
 	workerAddresses           map[string]int
 	gatewayNodes, workerNodes nodeTable

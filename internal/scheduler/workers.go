@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -18,21 +17,18 @@ type workerStream struct {
 	isListed, isDraining, knowsOwnAddress, hasProvisionalAddress bool
 	// peerChanges is the next schedulerpb.Assignment.PeerChanges.
 	peerChanges map[string]bool
-	// probeRevision is nil until the worker has registered.
-	probeRevision *uint32
 }
 
 // queuedAssignment is a schedulerpb.Assignment, which is encoded outside the server's mutex.
 type queuedAssignment struct {
 	claim.Assignment
-	peerChanges      map[string]bool
-	ownAddress       string
-	minProbeRevision uint32
+	peerChanges map[string]bool
+	ownAddress  string
 }
 
 func (a queuedAssignment) encode() *schedulerpb.Assignment {
 	message := schedulerpb.EncodeAssignment(a.Assignment)
-	message.PeerChanges, message.OwnAddress, message.MinProbeRevision = a.peerChanges, a.ownAddress, a.minProbeRevision
+	message.PeerChanges, message.OwnAddress = a.peerChanges, a.ownAddress
 	return message
 }
 
@@ -53,7 +49,6 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 		delete(s.workers, id)
 		s.setWorkerListedLocked(sender, false)
 		s.workerNodes.removeStream(now, name)
-		s.updateMinProbeRevisionLocked()
 	})
 	send := func(assignment queuedAssignment) error { return reports.Send(assignment.encode()) }
 	return outbox.Exchange(send, func() error {
@@ -70,8 +65,6 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 				if report.Registration != nil && name == "" && !outbox.IsClosed() {
 					name = report.Registration.Name
 					s.workerNodes.addStream(name)
-					sender.probeRevision = new(message.GetNode().GetProbeRevision())
-					s.updateMinProbeRevisionLocked()
 				}
 				s.workerNodes.setState(name, message.GetNode())
 				sender.isDraining = message.GetNode().GetIsDraining()
@@ -91,19 +84,10 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 	})
 }
 
-func (s *server) updateMinProbeRevisionLocked() {
-	s.minProbeRevision = math.MaxUint32
-	for _, connected := range s.workers {
-		if connected.probeRevision != nil {
-			s.minProbeRevision = min(s.minProbeRevision, *connected.probeRevision)
-		}
-	}
-}
-
 // SendAssignment implements dispatch.Effects.
 func (s *server) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
 	receiver := s.workers[id]
-	queued := queuedAssignment{Assignment: assignment, peerChanges: receiver.peerChanges, minProbeRevision: s.minProbeRevision}
+	queued := queuedAssignment{Assignment: assignment, peerChanges: receiver.peerChanges}
 	if !receiver.knowsOwnAddress {
 		queued.ownAddress = receiver.address
 	}

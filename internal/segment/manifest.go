@@ -31,7 +31,7 @@ type Manifest struct {
 	PagesHash uint64 `json:"pages_hash,omitempty"`
 	// PageDigests holds 8 bytes of the hash of each index page, which another probe of the version can have published first.
 	PageDigests []byte `json:"page_digests,omitempty"`
-	// IsProvisional means that older workers may use the manifest. It is stored with their revision, so that it gets a review.
+	// IsProvisional is only read. c36299b set it while workers of 97a6821, which ignored some fields, could use the manifest.
 	IsProvisional bool `json:"is_provisional,omitempty"`
 	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.
 	RevisionLag int `json:"-"`
@@ -134,11 +134,7 @@ type storedManifest struct {
 
 // EncodeManifest returns the stored form of manifest.
 func EncodeManifest(manifest *Manifest) ([]byte, error) {
-	stored := storedManifest{Format: manifestFormat, ProbeRevision: ProbeRevision, Manifest: *manifest}
-	if manifest.IsProvisional {
-		stored.ProbeRevision--
-	}
-	return json.Marshal(stored)
+	return json.Marshal(storedManifest{Format: manifestFormat, ProbeRevision: ProbeRevision, Manifest: *manifest})
 }
 
 // DecodeManifest reverses EncodeManifest.

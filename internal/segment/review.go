@@ -20,6 +20,3 @@ func (m *Manifest) IsOutdated() bool { return m.RevisionLag > 0 }
 
 // GetProbeRevision returns the ProbeRevision of the release that wrote the manifest.
 func (m *Manifest) GetProbeRevision() int { return ProbeRevision - m.RevisionLag }
-
-// ReviewRejectionSuffix ends the error of a worker for a review of another ProbeRevision. Earlier releases give it no code.
-const ReviewRejectionSuffix = "gateways and workers need the same release"

@@ -10,7 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/buildinfo"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/rpc/stream"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 const reconnectDelay = 50 * time.Millisecond
@@ -45,9 +44,7 @@ func (w *worker) runStream(scheduler int, connection *grpc.ClientConn) error {
 	send := func(report claim.Report) error {
 		message := schedulerpb.EncodeReport(report)
 		if isDraining := w.isDraining.Load(); isDraining || report.Registration != nil {
-			message.Node = &schedulerpb.NodeState{
-				Version: buildinfo.GetVersion(), IsDraining: isDraining, ProbeRevision: segment.ProbeRevision,
-			}
+			message.Node = &schedulerpb.NodeState{Version: buildinfo.GetVersion(), IsDraining: isDraining}
 		}
 		return assignments.Send(message)
 	}
@@ -57,9 +54,6 @@ func (w *worker) runStream(scheduler int, connection *grpc.ClientConn) error {
 			return err
 		}
 		w.peers.applyChanges(scheduler, message)
-		if w.onMinProbeRevision != nil {
-			w.onMinProbeRevision(message.GetMinProbeRevision())
-		}
 		assignment, err := message.Decode()
 		w.update(func(now time.Duration) {
 			if err == nil && !outbox.IsClosed() {

@@ -66,8 +66,6 @@ type Config struct {
 	FindNextHop parts.Router
 	// OnPeers, if set, receives each new sorted list of the healthy workers' addresses, one call at a time. It must not block.
 	OnPeers func(ownAddress string, addresses []string)
-	// OnMinProbeRevision, if set, receives schedulerpb.Assignment.MinProbeRevision before the claims. It must not block.
-	OnMinProbeRevision func(revision uint32)
 }
 
 // worker implements slots.Effects.
@@ -86,8 +84,6 @@ type worker struct {
 	isDraining atomic.Bool
 	peers      peerList
 	stalls     source.StallReporter
-	// onMinProbeRevision is that of Config.
-	onMinProbeRevision func(revision uint32)
 
 	mutex      sync.Mutex
 	manager    *slots.Manager
@@ -141,8 +137,6 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
 		stalls:      config.Stalls,
 		peers:       peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
-
-		onMinProbeRevision: config.OnMinProbeRevision,
 	}
 	created.manager = slots.NewManager(slots.Config{
 		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -64,10 +63,6 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	t.statistics.FailureCount++
-	isReview := held.Track == segment.TrackManifest && index > 0
-	if isReview && err != nil && strings.HasSuffix(err.Error(), segment.ReviewRejectionSuffix) {
-		err = problem.Errorf(problem.Busy, "%s", err.Error()) // A rolling upgrade is no fault of the worker.
-	}
 	backoff := minTrackBackoff << min(failedTrack.failureCount, maxBackoffDoublings)
 	failedTrack.resumesAt[demand.Background] = t.now + backoff
 	if problem.GetCode(err) == problem.SourceUnavailable {
@@ -91,6 +86,7 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	failed.workers = nil
+	isReview := held.Track == segment.TrackManifest && index > 0
 	isPostponed := isReview && problem.GetCode(err) == problem.Busy // Viewers get the stored version meanwhile.
 	if !isPostponed && (held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone()) {
 		t.statistics.recordFinalFailure(t.now, held.Title.ID, err)

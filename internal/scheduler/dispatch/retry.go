@@ -1,9 +1,7 @@
 package dispatch
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -35,7 +33,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy {
 		return false
 	}
-	failed.hadIncompleteProbe = failed.hadIncompleteProbe || strings.HasSuffix(fmt.Sprint(failed.err), claim.IncompleteProbeMessage)
+	failed.hadIncompleteProbe = failed.hadIncompleteProbe || problem.GetCode(failed.err) == problem.IncompleteProbe
 	// A worker that fails again, while the others are busy, confirms nothing.
 	if !slices.Contains(failed.workers, held.holder) {
 		failed.workers = append(failed.workers, held.holder)

@@ -103,7 +103,7 @@ func TestAnIncompleteProbeNeedsASecondWorker(t *testing.T) {
 		h.reportSlots(2, claim.IdleSlack)
 		second := h.sendReport(h.holders[first.ID], claim.Report{Outcomes: []claim.Outcome{{
 			ID: first.ID, Key: getFirstKey(first), Kind: claim.Failed,
-			Err: problem.Errorf(problem.Internal, claim.IncompleteProbeMessage),
+			Err: problem.Errorf(problem.IncompleteProbe, "a chunk is missing"),
 		}}})[0]
 		require.NotEqual(t, h.holders[first.ID], h.holders[second.ID])
 		require.False(t, second.NeedsCompleteProbe)
@@ -208,6 +208,6 @@ func (h *schedulerHarness) reportSlowProbe() []claim.Claim {
 }
 
 func (h *schedulerHarness) failIncompleteProbe(held claim.Claim) []claim.Claim {
-	err := problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)
+	err := problem.Errorf(problem.IncompleteProbe, "a chunk is missing")
 	return h.reportOutcome(held, claim.Outcome{Kind: claim.Failed, Err: err})
 }

@@ -25,7 +25,7 @@ func (s SeriesState) HasEnded(series segment.Series) bool { return slices.Contai
 // IsOpen reports whether Latest takes new objects.
 func (s SeriesState) IsOpen() bool { return !s.HasEnded(s.Latest) }
 
-// appendTo appends nothing for the zero value, so that nodes of format 6 can copy the index during an upgrade.
+// appendTo appends nothing for the zero value, which is how format 6 stored it.
 func (s SeriesState) appendTo(buffer []byte) []byte {
 	if len(s.Ended) > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(s.Latest))

@@ -64,14 +64,14 @@ func (c *Client) ListAppliedEntries(ctx context.Context, titleID string) ([]mode
 	return nil, fmt.Errorf("%w: %d of %d nodes list the title", ErrUnavailable, answerCount, len(members))
 }
 
-// ListCompleteEntries is ListEntries for one version, with all fields of packed entries. A node
-// of an earlier release lists the other versions too. The error is problem.Busy, because it is no fault of the caller.
+// ListCompleteEntries is ListEntries for one version, with all fields of packed entries.
+// The error is problem.Busy, because it is no fault of the caller.
 func (c *Client) ListCompleteEntries(ctx context.Context, titleID string, version segment.TitleVersion) ([]model.Entry, error) {
 	// The nodes would be retried for so long that a worker whose publish waits for the list stops taking claims.
 	isTierDown := c.HasColdTier() && c.pool.GetColdTierNodes().Reachable == 0
 	entries, err := c.collectEntries(ctx,
 		&storepb.TitleSelector{TitleIds: []string{titleID}, Title: version.AppendTo(nil), NeedsCompleteEntries: !isTierDown})
-	isPacked := func(entry model.Entry) bool { return entry.Pack != nil && entry.Key.Title == version }
+	isPacked := func(entry model.Entry) bool { return entry.Pack != nil }
 	if isTierDown && slices.ContainsFunc(entries, isPacked) {
 		return nil, problem.Errorf(problem.Busy, "the cold tier is unavailable")
 	} else if err != nil {

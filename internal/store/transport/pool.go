@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,11 +147,7 @@ func (p *Pool) DescribeLastFailure() string {
 	if err == nil {
 		return "no response"
 	}
-	cause := status.Convert(*err).Message()
-	if p.config.Transport.Credentials == nil && strings.Contains(cause, "server preface") {
-		return cause + "; pass --tls-dir if the cluster uses mutual TLS"
-	}
-	return cause
+	return status.Convert(*err).Message()
 }
 
 // Dial opens a separate channel to address. The caller closes it.

@@ -112,8 +112,6 @@ type Executor struct {
 	guard      *provenance.Guard
 	manifests  *otter.Cache[cacheKey, *segment.Manifest]
 	indexPages *otter.Cache[cacheKey, []byte]
-	// olderWorkerSeenAt is set by RecordMinProbeRevision.
-	olderWorkerSeenAt atomic.Pointer[time.Time]
 
 	remuxBudget     *fairshare.Semaphore[string]
 	audits          *auditRegistry

@@ -4,14 +4,14 @@ import (
 	"context"
 	"errors"
 
-	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
-var errIncompleteProbe = problem.Errorf(problem.Internal, claim.IncompleteProbeMessage)
+var errIncompleteProbe = problem.Errorf(problem.IncompleteProbe,
+	"the probe has found a missing or damaged chunk, which another worker must confirm")
 
 // probeUntilDamage is probeFile, but fails with errIncompleteProbe at the first read of a missing or damaged chunk.
 func (e *Executor) probeUntilDamage(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {

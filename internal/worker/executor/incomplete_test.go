@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/problem"
@@ -43,6 +42,6 @@ func TestProbeWithoutAClaimStopsAtAMissingChunk(t *testing.T) {
 	prober := &readingProber{}
 	executor := New(Config{Catalog: damagedCatalog{}, Profile: testProfile, Store: emptyStore{}, Encoder: prober})
 	t.Cleanup(executor.Close)
-	require.ErrorContains(t, executor.Probe(t.Context(), testTitle), claim.IncompleteProbeMessage)
+	require.Equal(t, problem.IncompleteProbe, problem.GetCode(executor.Probe(t.Context(), testTitle)))
 	require.True(t, prober.isCancelled)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/wait"
 )
 
 func TestReviewSelectsEveryCopyAndTheSmallestAudio(t *testing.T) {
@@ -103,30 +102,6 @@ func TestReviewThatLacksAChunkStillFindsAWrongSegment(t *testing.T) {
 		store.objects.Store(testTitle.Key(segment.Track720p, uint32(index)), []byte("stored"))
 		require.ErrorIs(t, executor.Execute(t.Context(), task), expected)
 	}
-}
-
-func TestProbeBesideOlderWorkersAwaitsAReviewAfterTheirUpgrade(t *testing.T) {
-	store := newRestorableStore()
-	executor := New(Config{
-		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: pageEncoder{},
-	})
-	executor.RecordMinProbeRevision(0)
-	defer executor.Close()
-	published := make(chan error, 1)
-	task, _, _ := newTestTask(segment.TrackManifest, 1)
-	task.OnPublished = func(_ uint32, err error) { published <- err }
-	require.NoError(t, executor.Execute(t.Context(), task))
-	require.NoError(t, <-published)
-	manifest, err := executor.loadManifestAt(t.Context(), testTitle.Key(segment.TrackManifest, 0), false)
-	require.NoError(t, err)
-	require.True(t, manifest.IsOutdated())
-	go func() {
-		for wait.Sleep(t.Context(), revisionPollInterval) == nil {
-			executor.RecordMinProbeRevision(0)
-		}
-	}()
-	task.Segments = segment.Range{Start: segment.ProbeRevision, End: segment.ProbeRevision + 1}
-	require.Equal(t, problem.Busy, problem.GetCode(executor.Execute(t.Context(), task)))
 }
 
 // editReviewer rejects the segments whose source may have been edited.

@@ -32,15 +32,10 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
 	examineSource, index := e.probeSource, task.Segments.Start
-	isProvisional := index == 0 && e.hasOlderWorkers()
 	if index == segment.ProbeRevision {
-		if err := e.waitForUpgrade(ctx); err != nil {
-			return err
-		}
 		examineSource = e.reviewSource
 	} else if index > 0 {
-		return fmt.Errorf("the review has probe revision %d, expected %d: %s",
-			index, segment.ProbeRevision, segment.ReviewRejectionSuffix)
+		return fmt.Errorf("the review has probe revision %d, expected %d", index, segment.ProbeRevision)
 	}
 	if index == 0 && !task.Title.Generation.IsFirst() {
 		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
@@ -56,7 +51,7 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	} else if probe.IsIncomplete && task.NeedsCompleteProbe {
 		return errIncompleteProbe
 	}
-	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks, probe.Manifest.IsProvisional = index, endChunks, isProvisional
+	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
 	if onPublished := task.OnPublished; probe.NeedsAudit {
 		task.OnPublished = func(index uint32, err error) {
 			if err == nil {

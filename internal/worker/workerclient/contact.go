@@ -14,7 +14,7 @@ const (
 	checksPerPing, pingedWorkerCount = 4, 3
 	maxSilentCheckCount              = 3 * checksPerPing
 	pingTimeout                      = 5 * time.Second
-	// No release implements pingMethod, so each refuses it without running a handler.
+	// No worker implements pingMethod, so each refuses it without running a handler.
 	pingMethod = "/playhead.Contact/Ping"
 )
 

@@ -33,7 +33,7 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 	if cause := r.findRefusalCause(message); cause != consensuspb.Refusal_NONE {
 		if cause == consensuspb.Refusal_DIVERGED_HISTORY {
 			r.recordForeignNode(message)
-		} else if cause == consensuspb.Refusal_DUPLICATE && !message.GetPoll().GetAcceptsDuplicateRefusal() {
+		} else if cause == consensuspb.Refusal_DUPLICATE && message.GetPoll() == nil {
 			return false
 		}
 		refusal := &consensuspb.Refusal{RefusedNonce: message.GetNonce(), Cause: cause}
@@ -140,6 +140,6 @@ func (r *Replica) sendToAddress(to model.NodeID, address string, message *consen
 	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
 	position := r.state.GetPosition()
 	message.AppliedIndex, message.EpochId = position.AppliedIndex, position.EpochID
-	message.SyncedCommit, message.StableIndex = new(r.Storage.Log.GetMetadata().Commit), r.stability.index
+	message.SyncedCommit, message.StableIndex = r.Storage.Log.GetMetadata().Commit, r.stability.index
 	r.Environment.Send(address, message)
 }

@@ -53,7 +53,7 @@ func (c *recovery) newPoll() *consensuspb.Message {
 	commitIndex := c.Storage.Log.GetMetadata().Commit
 	poll := &consensuspb.Poll{
 		Round: c.round, CommitIndex: commitIndex, RetainIndex: commitIndex, PolledNodes: uint32(c.getPolledNodes()),
-		IsBlank: c.writer.next.HardState.IsBlank, AcceptsDuplicateRefusal: true,
+		IsBlank: c.writer.next.HardState.IsBlank,
 	}
 	if c.snapshot != nil {
 		poll.RetainIndex = max(commitIndex, c.snapshot.minAppliedIndex)

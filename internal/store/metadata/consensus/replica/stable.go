@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,9 +8,6 @@ import (
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/model"
 )
-
-// unreportedCommit is the synced commit index of a node of an earlier release, which reports none and must not stop commits.
-const unreportedCommit = math.MaxUint64
 
 // stability tracks the stable index: the highest commit index that a majority has synced. A voter
 // applies only stable commands, so any majority that restarts knows every applied entry as committed.
@@ -23,9 +19,6 @@ type stability struct {
 
 func (s *stability) observeMessage(message *consensuspb.Message) {
 	s.index, s.syncedCommits[getSender(message)] = max(s.index, message.GetStableIndex()), message.GetSyncedCommit()
-	if message.SyncedCommit == nil {
-		s.syncedCommits[getSender(message)] = unreportedCommit
-	}
 }
 
 // advanceStableIndex reports a newly synced commit index to the leader, which announces each new stable index.
@@ -50,13 +43,11 @@ func (v *voter) advanceStableIndex() {
 }
 
 // countApplicableEntries returns the length of the prefix of the committed entries that may be applied.
-// Under a leader of an earlier release, which announces no stable index, that is all.
 func (r *Replica) countApplicableEntries(entries []*raftpb.Entry) int {
 	if r.voter == nil || r.state.GetFaultTolerance() == 0 {
 		return len(entries)
 	}
-	if leader := r.voter.getLeader(); r.stability.syncedCommits[leader] == unreportedCommit ||
-		(leader == 0 && r.mayHavePendingMemberChange()) {
+	if r.voter.getLeader() == 0 && r.mayHavePendingMemberChange() {
 		return len(entries)
 	}
 	for count, entry := range entries {

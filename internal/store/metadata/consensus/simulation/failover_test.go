@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -167,18 +166,6 @@ func TestMajorityServesTheEntriesOfALeaderThatOutlivedIt(t *testing.T) {
 	}
 }
 
-func TestMajorityOfAnEarlierReleaseServesTheNewestEntries(t *testing.T) {
-	var symptom error
-	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
-		for _, follower := range sim.listNodesFromLeader()[1:] {
-			follower.isEarlierRelease = true
-		}
-		symptom = sim.checkEntriesAfterStaggeredCrash()
-	})
-	require.NoError(t, violation)
-	knownbug.Expect(t, symptom)
-}
-
 func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testing.T) {
 	for seed := range uint64(12) {
 		_, violation := simulate(seed, []int{3, 5}[seed%2], discardLogger, func(sim *cluster) {
@@ -194,25 +181,5 @@ func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testin
 			requireNoError(sim.checkEntryAfterRestart(sim.nodes[:len(sim.nodes)/2+1], appliedIndex))
 		})
 		require.NoError(t, violation)
-	}
-}
-
-func TestCommandsApplyWithAnyNumberOfNodesOfAnEarlierRelease(t *testing.T) {
-	for _, nodeCount := range []int{3, 4, 5, 9} {
-		_, violation := simulate(1, nodeCount, discardLogger, func(sim *cluster) {
-			nodes := sim.listNodesFromLeader()
-			// Bit i of earlierNodes selects nodes[i].
-			for _, earlierNodes := range []int{0b1, 0b11, 0b10, 0b110, -2, -1, 0} {
-				for offset, node := range nodes {
-					node.isEarlierRelease = earlierNodes>>offset&1 == 1
-				}
-				for _, node := range nodes {
-					isApplied := false
-					node.propose(func([]index.Result) { isApplied = true }, index.AbortUploads{})
-					sim.requireProgress("a commit", func() bool { return isApplied })
-				}
-			}
-		})
-		require.NoError(t, violation, "%d nodes", nodeCount)
 	}
 }

@@ -37,8 +37,6 @@ type node struct {
 	diskStallEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
 	ignoredRepliers model.NodeSet
-	// isEarlierRelease removes the fields that 97a6821 lacks from the node's messages.
-	isEarlierRelease bool
 }
 
 // process is one start of a node, and the replica.Environment of its replica.
@@ -180,9 +178,6 @@ func (p *process) execute(call func()) {
 }
 
 func (p *process) Send(address string, message *consensuspb.Message) {
-	if p.isEarlierRelease {
-		message.SyncedCommit, message.StableIndex = nil, 0
-	}
 	p.transmit(address, message)
 }
 
