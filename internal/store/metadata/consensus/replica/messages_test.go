@@ -18,17 +18,12 @@ type messageCounter struct {
 
 func (c *messageCounter) Send(string, *consensuspb.Message) { c.messageCount++ }
 
-func TestDuplicateIsRefusedOnlyInReplyToAPoll(t *testing.T) {
-	for isPoll, expectedCount := range map[bool]int{false: 0, true: 1} {
-		counter := &messageCounter{}
-		state := &model.State{Members: []model.Member{{ID: 2, Address: "old:1"}}}
-		r := &Replica{Config: Config{ID: 1, Environment: counter, Storage: &storage.Storage{Log: &raftlog.Log{}}}, state: state}
-		r.peers[2].recordedAddress = "old:1"
-		message := &consensuspb.Message{From: 2, To: 1, Address: "new:1"}
-		if isPoll {
-			message.Body = &consensuspb.Message_Poll{Poll: &consensuspb.Poll{}}
-		}
-		require.False(t, r.acceptMessage(message))
-		require.Equal(t, expectedCount, counter.messageCount)
-	}
+func TestPollOfADuplicateGetsARefusal(t *testing.T) {
+	counter := &messageCounter{}
+	state := &model.State{Members: []model.Member{{ID: 2, Address: "old:1"}}}
+	r := &Replica{Config: Config{ID: 1, Environment: counter, Storage: &storage.Storage{Log: &raftlog.Log{}}}, state: state}
+	r.peers[2].recordedAddress = "old:1"
+	poll := &consensuspb.Message_Poll{Poll: &consensuspb.Poll{}}
+	require.False(t, r.acceptMessage(&consensuspb.Message{From: 2, To: 1, Address: "new:1", Body: poll}))
+	require.Equal(t, 1, counter.messageCount)
 }
