@@ -81,6 +81,12 @@ type Video struct {
 	FrameRate segment.FrameRate
 	// SourceFrameDuration is the nominal duration of a source frame, at most that of an output frame.
 	SourceFrameDuration time.Duration
+	// SamplingShift is added to the time whose picture an output frame shows.
+	SamplingShift time.Duration `json:",omitempty"`
+	// MaxDelayFrameCount is the number of output frames for which a source frame can wait in the queue of package framegrid.
+	MaxDelayFrameCount int64 `json:",omitempty"`
+	// HasSampledTimes means that the probe has not read all timestamps, so each job checks that it drops no frame.
+	HasSampledTimes bool `json:",omitempty" output:"-"`
 	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
 	NALLengthSize int
 	// PixelFormat is that of the first frames, such as "yuv420p".
@@ -94,6 +100,10 @@ type Video struct {
 	// MayExceedFrameRate means that the header or the first packets suggest passages above the nominal rate.
 	MayExceedFrameRate bool `json:"-"`
 	ReorderDepth       int  `json:"-"`
+	// FrameTimes holds the presentation timestamps that the probe has read.
+	FrameTimes []time.Duration `json:"-"`
+	// MinFrameCount is the number of output frames up to the one that shows the last source frame, or 0.
+	MinFrameCount int64 `json:"-"`
 }
 
 // FrameFormat holds the properties of a decoded frame that can change within a stream. They are those of Video.

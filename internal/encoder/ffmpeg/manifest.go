@@ -59,6 +59,9 @@ func computeDuration(description *media.Description, tracks []segment.TrackInfo)
 	rate := tracks[0].FrameRate
 	frameDuration := transcode.ComputeFrameTime(rate, 1)
 	frameCount := max(int64((duration+frameDuration/2)/frameDuration), 1)
+	if video := description.Video; video != nil {
+		frameCount = max(frameCount, video.MinFrameCount)
+	}
 	lastIndex := segment.ToIndex(transcode.ComputeFrameTime(rate, frameCount-1))
 	duration = transcode.ComputeFrameTime(rate, frameCount)
 	for _, track := range tracks {

@@ -170,12 +170,7 @@ func describePassages(passages []reader.Passage) *media.Description {
 		}
 	}
 	if videos != nil {
-		rate := slices.MaxFunc(videos, func(a, b *media.Video) int {
-			return cmp.Compare(a.FrameRate.Frames*b.FrameRate.Seconds, b.FrameRate.Frames*a.FrameRate.Seconds)
-		}).FrameRate
-		for _, video := range videos {
-			video.FrameRate = rate
-		}
+		fitCommonFrameGrid(passages, videos)
 		compareAreas := func(a, b *media.Video) int { return cmp.Compare(a.Width*a.Height, b.Width*b.Height) }
 		title.Video = new(*slices.MaxFunc(videos, compareAreas))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -50,10 +51,10 @@ func TestShortStreamBetweenTheSamplesIsPlayed(t *testing.T) {
 
 func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=96x64:r=30:d=320 "+
+	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=128x80:r=30:d=320 "+
 		"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v rawvideo"))
-	rate := title.Manifest.Tracks[0].FrameRate
-	expectSymptom(t, rate.Frames < 30*rate.Seconds, "the frame rate is %v, expected 30 fps", rate)
+	require.Greater(t, title.file.Size(), int64(container.ReadBudgetBytes))
+	require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
 }
 
 func TestFasterPassageOfSmallMatroskaKeepsItsFrames(t *testing.T) {

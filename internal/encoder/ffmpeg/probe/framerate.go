@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/framegrid"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -23,24 +23,18 @@ const (
 	minFrameRate = 0.5
 	// maxFrameRateNumerator keeps the MP4 timescale within 32 bits.
 	maxFrameRateNumerator = 1_000_000
-	// minCinemaFrameRate is the lowest nominal rate that is trusted without a scan.
-	minCinemaFrameRate = 23.9
-	// minMotionFrameRate is the lowest output rate at which a faster passage that a scan has missed still shows motion.
-	minMotionFrameRate = 10
-	// maxRateExcess is the factor by which jitter can raise the rate of a passage above the nominal rate.
-	maxRateExcess = 1.15
 	// maxRoundingError bounds the relative error of a rate that ffprobe has rounded.
 	maxRoundingError = 0.05
-	// A passage has the frames of about one second, and at least minPassageFrameCount.
-	minPassageFrameCount = 4
-	// rateScanPacketCount is the number of packets that are read at each position of a large source.
-	rateScanPacketCount = 48
+	// maxSurplusFrameCount is the number of frames by which a header can exceed the count of its duration.
+	maxSurplusFrameCount = 4
+	// RateSampleFrameCount is the number of frames that are read at each position of a large source.
+	RateSampleFrameCount = 48
 )
 
 var standardFrameRates = []ratio{{24000, 1001}, {24, 1}, {25, 1}, {30000, 1001}, {30, 1}, {50, 1}, {60000, 1001}, {60, 1}}
 
-// constantRateFormats have one nominal frame duration as their time base, so no passage can be faster.
-var constantRateFormats = []string{"avi", "mxf", "ogg", "dv", "gxf", "yuv4mpegpipe", media.FormatMPEGVideo, media.FormatMPEGPS}
+// ConstantRateFormats have one nominal frame duration as their time base, so no passage can be faster.
+var ConstantRateFormats = []string{"avi", "mxf", "ogg", "dv", "gxf", "yuv4mpegpipe", media.FormatMPEGVideo}
 
 // chooseFrameRate returns the output rate and Video.SourceFrameDuration.
 func chooseFrameRate(base, average ratio) (segment.FrameRate, time.Duration) {
@@ -76,44 +70,19 @@ func findNominalFrameRate(base, average ratio) ratio {
 	}
 }
 
-// CanHaveFasterPassages reports whether RaiseFrameRate can have an effect. Interlaced video can have a packet for each field.
-func CanHaveFasterPassages(video *media.Video) bool {
-	return video.SourceFrameDuration.Seconds() > maxRateExcess/targetFrameRate && !video.MayBeInterlaced
-}
-
-// RaiseFrameRate raises the output rate to that of the fastest passage, if that
-// exceeds the nominal rate. intervals are the distances of consecutive frames.
-func RaiseFrameRate(video *media.Video, intervals iter.Seq[time.Duration]) {
-	nominalRate := 1 / video.SourceFrameDuration.Seconds()
-	passage := slices.Repeat([]time.Duration{video.SourceFrameDuration}, max(int(nominalRate), minPassageFrameCount))
-	nominalDuration := time.Duration(len(passage)) * video.SourceFrameDuration
-	duration, shortestDuration, shortestInterval, index := nominalDuration, nominalDuration, video.SourceFrameDuration, 0
-	for interval := range intervals {
-		if interval <= 0 {
-			continue
-		}
-		duration, passage[index] = duration+interval-passage[index], interval
-		shortestDuration, shortestInterval = min(shortestDuration, duration), min(shortestInterval, interval)
-		index = (index + 1) % len(passage)
-	}
-	peakRate := float64(len(passage)) / shortestDuration.Seconds()
-	isDecimated := nominalRate >= minCinemaFrameRate && math.Round(peakRate/targetFrameRate) > 1
-	if peakRate > maxRateExcess*nominalRate && !isDecimated {
-		setFrameRate(video, ratio{min(int64(math.Ceil(1/(shortestInterval+media.TimestampPrecision).Seconds())), targetFrameRate), 1})
-	}
-}
-
 func setFrameRate(video *media.Video, rate ratio) {
 	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(rate, rate)
 }
 
-// mayExceedFrameRate reports whether the header or the first packets give reason to scan for faster passages.
-func mayExceedFrameRate(report *streamReport, video *media.Video) bool {
-	isTooShort := func(interval time.Duration) bool {
-		return interval < video.SourceFrameDuration-2*media.TimestampPrecision
+// mayExceedFrameRate reports whether the header or the first packets give reason to sample the timestamps of a large source.
+func mayExceedFrameRate(report *streamReport, video *media.Video, format string) bool {
+	isIrregular := func(interval time.Duration) bool {
+		return (interval - max(interval.Round(video.SourceFrameDuration), video.SourceFrameDuration)).Abs() > 2*media.TimestampPrecision
 	}
-	return video.SourceFrameDuration.Seconds() > 1/minCinemaFrameRate || slices.ContainsFunc(report.listIntervals(), isTooShort) ||
-		report.getDeclaredFrameCount() > int64(report.getDeclaredDuration()/video.SourceFrameDuration)+minPassageFrameCount
+	// A DVD can change to pulldown after its first frames.
+	isNTSCDisc := format == media.FormatMatroska && video.Codec == "mpeg2video" && video.FrameRate.Seconds == 1001
+	return video.SourceFrameDuration.Seconds() > 1/framegrid.MinCinemaRate || slices.ContainsFunc(report.listIntervals(), isIrregular) ||
+		report.getDeclaredFrameCount() > int64(report.getDeclaredDuration()/video.SourceFrameDuration)+maxSurplusFrameCount || isNTSCDisc
 }
 
 // chooseStreamFrameRate is chooseFrameRate for a stream. ffprobe rounds a rate to a common one,
@@ -138,7 +107,7 @@ func chooseStreamFrameRate(report *streamReport, format string, duration time.Du
 		return rate, total / count // ffprobe has reported the bitstream's tick rate, a multiple of the frame rate.
 	}
 	// Below 24 fps the output rate is a multiple too. In a constant rate format, a faster passage would then go unnoticed.
-	if ticks := report.BaseFrameRate; report.Codec == "mpeg4" && !slices.Contains(constantRateFormats, format) {
+	if ticks := report.BaseFrameRate; report.Codec == "mpeg4" && !slices.Contains(ConstantRateFormats, format) && format != media.FormatMPEGPS {
 		exact := ratio{ticks.numerator, ticks.denominator * int64(math.Round(ticks.getValue()/measured))}
 		if exact.denominator > ticks.denominator && (total-count*convertSeconds(1/exact.getValue())).Abs() <= tolerance {
 			return chooseFrameRate(exact, exact)
@@ -152,19 +121,14 @@ func chooseStreamFrameRate(report *streamReport, format string, duration time.Du
 	return chooseFrameRate(exact, exact)
 }
 
-// listIntervals returns the distances between the first frames.
-func (s *streamReport) listIntervals() []time.Duration {
+// listIntervals returns the distances between the distinct times of the first frames.
+func (s *streamReport) listIntervals() (intervals []time.Duration) {
 	var times []time.Duration
 	for _, packet := range s.packets {
 		if packet.PTS != nil {
 			times = append(times, s.convertTimestamp(*packet.PTS))
 		}
 	}
-	return ListIntervals(times)
-}
-
-// ListIntervals sorts times and returns the distances between the distinct ones.
-func ListIntervals(times []time.Duration) (intervals []time.Duration) {
 	slices.Sort(times)
 	times = slices.Compact(times)
 	for index := 1; index < len(times); index++ {
@@ -173,46 +137,51 @@ func ListIntervals(times []time.Duration) (intervals []time.Duration) {
 	return intervals
 }
 
-// CorrectFrameRate applies RaiseFrameRate to a source without a sample table, if its nominal rate is in doubt.
-func (s Scanner) CorrectFrameRate(ctx context.Context) error {
-	video, format := s.Description.Video, s.Description.Format
-	if !CanHaveFasterPassages(video) || slices.Contains(constantRateFormats, format) ||
-		!video.MayExceedFrameRate && (format == media.FormatMatroska || !s.isComplete()) {
-		return nil
+// MultiplyFrameRate gives video the highest multiple of its rate up to 30 fps, which leaves room for a faster passage.
+func MultiplyFrameRate(video *media.Video) {
+	if rate := video.FrameRate; 2*rate.Frames <= targetFrameRate*rate.Seconds {
+		setFrameRate(video, ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
 	}
-	readIntervals := wholeSource
-	if !s.isComplete() {
-		readIntervals = s.formatIntervals(rateScanPacketCount)
-	}
-	var times, intervals []time.Duration
+}
+
+// ListPacketTimes returns the presentation timestamps of the video packets at the start and at each of positions.
+// If positions is nil, it reads every packet.
+func (s Scanner) ListPacketTimes(ctx context.Context, positions []time.Duration) ([]time.Duration, error) {
+	video := s.Description.Video
+	var presentationTimes, decodeTimes []time.Duration
+	isSeen := map[scanRecord]bool{} // Two positions can lie in one GOP.
 	addTimes := func(readIntervals string) error {
 		return s.scanVideo(ctx, func(packet scanRecord) {
-			if instant, isKnown := packet.getTime("pts_time", "dts_time"); isKnown {
-				if hasWrapped := len(times) > 0 && instant < times[len(times)-1]-time.Hour; hasWrapped {
-					times, intervals = nil, append(intervals, ListIntervals(times)...)
-				}
-				times = append(times, instant)
+			if isSeen[packet] {
+				return
+			} else if positions != nil {
+				isSeen[packet] = true
 			}
-		}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time")
+			if instant, isKnown := packet.getTime("pts_time"); isKnown {
+				presentationTimes = append(presentationTimes, instant)
+			}
+			if instant, isKnown := packet.getTime("dts_time"); isKnown {
+				decodeTimes = append(decodeTimes, instant-video.DecoderDelay)
+			}
+		}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time,pos")
+	}
+	readIntervals := wholeSource
+	if positions != nil {
+		readIntervals = fmt.Sprint("%+#", RateSampleFrameCount, ",", formatPositions(positions, RateSampleFrameCount))
 	}
 	err := addTimes(readIntervals)
 	if problem.GetCode(err) == problem.SourceDamaged {
 		// An unreadable chunk ends a process, so each sample gets its own.
-		for _, position := range video.ListSampleTimes(scanIntervalCount) {
-			err := addTimes(formatPositions([]time.Duration{position}, rateScanPacketCount))
+		for _, position := range positions {
+			err := addTimes(formatPositions([]time.Duration{position}, RateSampleFrameCount))
 			if err != nil && problem.GetCode(err) != problem.SourceDamaged {
-				return err
+				return nil, err
 			}
 		}
 		err = nil
 	}
-	RaiseFrameRate(video, slices.Values(append(intervals, ListIntervals(times)...)))
-	if rate := video.FrameRate; !s.isComplete() && rate.Frames < minMotionFrameRate*rate.Seconds {
-		setFrameRate(video, ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
+	if video.DecoderDelay > 0 || len(presentationTimes) == 0 {
+		return decodeTimes, err
 	}
-	if rate := 1 / video.SourceFrameDuration.Seconds(); !s.isComplete() && rate < minCinemaFrameRate {
-		s.Description.Warnings = append(s.Description.Warnings, fmt.Sprintf(
-			"the frame rate of %.3g fps comes from samples, so a faster passage would lose frames: remux the source to MP4", rate))
-	}
-	return err
+	return presentationTimes, err
 }

@@ -44,7 +44,7 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	}
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, format, duration)
 	video.ReorderDepth = report.ReorderDepth
-	video.MayExceedFrameRate = mayExceedFrameRate(report, video)
+	video.MayExceedFrameRate = mayExceedFrameRate(report, video, format)
 	if format == "avi" || format == media.FormatMPEGVideo ||
 		format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()

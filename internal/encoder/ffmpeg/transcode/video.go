@@ -15,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/media/framegrid"
 	"github.com/dimora/playhead/internal/media/resize"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -87,7 +88,7 @@ func (r *videoRun) encodeFrames(ctx context.Context) error {
 	timeRange := r.buildVideoTimeRange(r.video, firstFrame, endFrame)
 	attempt := func(in input.Input) error {
 		for {
-			switch err := r.encodeInput(ctx, in); {
+			switch err := r.encodeInput(ctx, in, timeRange); {
 			case errors.Is(err, errGraphRestarted) && !r.removesOrientation && orientationRemovers[r.video.Codec] != "":
 				r.followsOrientation, r.removesOrientation = r.video.FollowsOrientationMessages(), true
 			case errors.Is(err, errOrientationMessage) && !r.followsOrientation:
@@ -123,7 +124,7 @@ func (r *videoRun) needsSingleThreadRetry(in input.Input) bool {
 }
 
 // encodeInput encodes the frames that the job still has. An earlier attempt can have emitted segments.
-func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
+func (r *videoRun) encodeInput(ctx context.Context, in input.Input, timeRange media.TimeRange) error {
 	if in.HasConstantFormat {
 		r.format.conversion, r.format.pixelAspectRatio = InferConversion(r.video), 0
 	} else if err := r.followAspectRatio(ctx, r.video, in, &r.format); err != nil {
@@ -140,6 +141,7 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 	if r.video.FollowsOrientationMessages() && !r.followsOrientation {
 		formats.hasOrientation = cmp.Or(in.HasFedOrientation, new(atomic.Bool))
 	}
+	drops := r.newDropMonitor(in, timeRange)
 	command := in.Command
 	if in.Command.VisitLogLine = damage.visitLine; r.removesOrientation {
 		command = r.removeOrientation(ctx, r.video, in)
@@ -148,9 +150,10 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input) error {
 	command.VisitLogLine = func(line string) {
 		damage.visitLine(line)
 		formats.visitLine(line)
+		drops.visitLine(line)
 	}
 	err := r.Runner.Run(ctx, command, func(output io.Reader) error {
-		return r.emitVideoSegments(flv.NewReader(output), damage, formats)
+		return r.emitVideoSegments(flv.NewReader(output), damage, formats, drops)
 	})
 	if _, hasExited := errors.AsType[*process.ExitError](err); hasExited {
 		return cmp.Or(formats.checkFrames(0), err)
@@ -221,7 +224,7 @@ func (j *Job) emitEmptyParts() (err error) {
 // buildVideoTimeRange returns the part of the source that the output frames from firstFrame up to endFrame show.
 func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64) media.TimeRange {
 	var times []time.Duration
-	for number := firstFrame; number < endFrame; number++ {
+	for number := firstFrame - framegrid.CountLookbackFrames(video); number < endFrame; number++ {
 		times = append(times, j.Origin+computeSamplingTime(video, number))
 	}
 	timeRange := media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
@@ -238,7 +241,7 @@ func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64
 }
 
 // emitVideoSegments emits the segments of the job, or holds its selection, from packets whose time 0 is its first frame.
-func (j *Job) emitVideoSegments(packets *flv.Reader, damage *damageMonitor, formats *formatMonitor) error {
+func (j *Job) emitVideoSegments(packets *flv.Reader, damage *damageMonitor, formats *formatMonitor, drops *dropMonitor) error {
 	for firstFrame, _ := j.computeJobFrames(); !j.Segments.IsEmpty(); {
 		samples, err := j.readSamples(packets, formats, firstFrame)
 		if err != nil {
@@ -247,7 +250,7 @@ func (j *Job) emitVideoSegments(packets *flv.Reader, damage *damageMonitor, form
 		start, end := j.computeFrameRange(j.Segments.Start + 1)
 		if err := cmp.Or(damage.checkSegment(j.Segments.Start), validateSamples(samples, start, end)); err != nil {
 			return err
-		} else if err := formats.checkSize(damage.in); err != nil {
+		} else if err := cmp.Or(formats.checkSize(damage.in), drops.checkFrames(end)); err != nil {
 			return err
 		}
 		if err := j.checkHeaders(packets.Configuration, samples[0].Data); err != nil {

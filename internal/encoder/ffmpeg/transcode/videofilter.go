@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/framegrid"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -18,16 +19,9 @@ const outputFormatFilter = "setsar=1,format=yuv420p," +
 // clearMatrixFilter hides the matrices that the filters of ffmpeg 7 reject. buildScaleFilter names the one to use.
 const clearMatrixFilter = "setparams=colorspace=unknown"
 
-// samplingBias keeps sampling times off the millisecond grid of source timestamps.
-const samplingBias = 7 * time.Microsecond
-
-// computeSamplingTime returns the media time whose picture an output frame
-// shows: the middle of the first source frame that it covers, so that rounded
-// source timestamps select the same frame as exact ones.
+// computeSamplingTime returns the media time whose picture an output frame shows.
 func computeSamplingTime(video *media.Video, frameNumber int64) time.Duration {
-	// A passage of a joined source can have longer frames than the output.
-	frameDuration := min(video.SourceFrameDuration, ComputeFrameTime(video.FrameRate, 1)+media.TimestampPrecision)
-	return ComputeFrameTime(video.FrameRate, frameNumber) + frameDuration/2 + samplingBias
+	return ComputeFrameTime(video.FrameRate, frameNumber) + framegrid.ComputeSamplingOffset(video)
 }
 
 // FindFrameSampledFrom returns the first output frame that shows the media time instant or a later one.
@@ -41,9 +35,16 @@ func FindFrameSampledFrom(video *media.Video, instant time.Duration) int64 {
 func buildTimingFilter(video *media.Video, in input.Input, origin time.Duration, firstFrame, endFrame int64) string {
 	// Output frame n of the fps filter is the last input frame before time n+1.
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
+	filter, timestamp := buildInputFilter(video, in), fmt.Sprintf("PTS-(%d)", shift.Microseconds())
+	if video.HasSampledTimes {
+		filter += "," + timestampReportFilter
+	}
+	if video.MaxDelayFrameCount > 0 {
+		timestamp = buildQueueExpression(video, in, timestamp)
+	}
 	// Earlier frames all get the first microsecond, so that the last of them is output even if no frame follows.
-	filter := fmt.Sprintf("%s,setpts='max(PTS-(%d),1)',fps=%d/%d:round=down:eof_action=pass",
-		buildInputFilter(video, in), shift.Microseconds(), video.FrameRate.Frames, video.FrameRate.Seconds)
+	filter += fmt.Sprintf(",setpts='max(%s,1)',fps=%d/%d:round=down:eof_action=pass",
+		timestamp, video.FrameRate.Frames, video.FrameRate.Seconds)
 	if !in.MayStartLate {
 		filter += ":start_time=0" // The first source frame is repeated until it is due.
 	}

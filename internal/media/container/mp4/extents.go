@@ -34,18 +34,6 @@ func (i Index) FindExtentStart(_ *container.Reader, streamIndex int, extent cont
 	}}}, nil
 }
 
-// ListFrameIntervals iterates over the sample durations of a stream.
-func (i Index) ListFrameIntervals(pages container.Pages, streamIndex int) iter.Seq[time.Duration] {
-	return func(yield func(time.Duration) bool) {
-		track := i[streamIndex]
-		for sample := range track.ListSamples(pages) {
-			if !yield(track.Timescale.ConvertToDuration(sample.Duration)) {
-				return
-			}
-		}
-	}
-}
-
 // ListSamples iterates over the samples of the track in decoding order. Their PTS lack Shift.
 func (t Track) ListSamples(pages container.Pages) iter.Seq[container.Sample] {
 	return func(yield func(container.Sample) bool) {
