@@ -105,12 +105,12 @@ func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
 	require.Contains(t, title.Manifest.Warnings[1], `subtitle file "film.srt" has no track: line 9 is not valid UTF-8`)
 }
 
-func TestBoundedSearchesOfALargeSourceAreWarnings(t *testing.T) {
+func TestSampledProbeOfSlowVideoLeavesRoomForAFasterPassage(t *testing.T) {
 	t.Parallel()
-	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=15:d=6 -c:v rawvideo"))
+	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=15:d=12 -c:v rawvideo"))
 	title := probeTitle(t, mergeMatroska(t, "%s --cues 0:none %s", video, writeTemporaryFile(t, "a.srt", []byte(subRipFile))))
-	require.Len(t, title.Manifest.Warnings, 1)
-	require.Contains(t, title.Manifest.Warnings[0], "15 fps comes from samples")
+	require.Empty(t, title.Manifest.Warnings)
+	require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
 }
 
 func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {

@@ -18,7 +18,7 @@ func requireWorkerError(t *testing.T, err error, script string) {
 }
 
 func TestBrokenFFprobeFailsProbesAndEncodes(t *testing.T) {
-	scanned := signal{extension: "mkv", frameRate: 5}.generateSource(t)
+	scanned := signal{extension: "nut", frameRate: 5}.generateSource(t)
 	channelChange := generateChannelChange(t, "anull", "pan=5.1|FL=c0")
 	title, scriptPath := probeTitle(t, channelChange), wrapProgram(t, "ffprobe")
 	for _, script := range []string{
