@@ -32,10 +32,20 @@ type Status struct {
 	// BusyTiers lists the tiers that a scheduler or the store currently refuses.
 	BusyTiers []string `json:"busy_tiers"`
 	// HotTitles lists the titles with the most viewers, highest count first.
-	HotTitles []HotTitle    `json:"hot_titles"`
-	Gateway   GatewayStatus `json:"gateway"`
-	Store     StoreStatus   `json:"store"`
-	Errors    []string      `json:"errors"`
+	HotTitles []HotTitle `json:"hot_titles"`
+	// DamagedTitles lists the titles in which playback or an index pass has recently met damage, latest first.
+	DamagedTitles []DamagedTitle `json:"damaged_titles,omitempty"`
+	Gateway       GatewayStatus  `json:"gateway"`
+	Store         StoreStatus    `json:"store"`
+	Errors        []string       `json:"errors"`
+}
+
+// DamagedTitle is a title whose source has a missing, damaged or undecodable part.
+type DamagedTitle struct {
+	TitleSummary
+	Detail string `json:"detail"`
+	// AgeSeconds is the time since the latest failure.
+	AgeSeconds float64 `json:"age_s"`
 }
 
 // Values of Status.Health, worst first.
@@ -182,6 +192,8 @@ const (
 	StateQueued     = "queued"
 	StateFailed     = "failed"
 	StateUndemanded = "undemanded"
+	// StateScanning means that the segment is held until a scan has read the part of the source that it depends on.
+	StateScanning = "scanning"
 	// StateIneligible occurs only in a CopyExplanation.
 	StateIneligible = "ineligible"
 )
@@ -200,7 +212,7 @@ type Explanation struct {
 // CopyExplanation is the state of the copied segment at a position, or the reason that a track cannot be copied.
 type CopyExplanation struct {
 	Track string `json:"track"`
-	// State is StateReady, StateUndemanded or StateIneligible.
+	// State is StateReady, StateScanning, StateUndemanded or StateIneligible.
 	State  string `json:"state"`
 	Index  uint32 `json:"index"`
 	Reason string `json:"reason,omitempty"`

@@ -15,7 +15,14 @@ import (
 func EncodeAssignment(assignment claim.Assignment) *Assignment {
 	message := &Assignment{
 		IsAnswer: assignment.IsAnswer, Claims: encodeClaims(assignment.Claims),
-		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground,
+		QueueSlackUs: assignment.QueueSlack.Microseconds(), HasBackground: assignment.HasBackground, NameHash: assignment.NameHash,
+	}
+	for _, result := range assignment.ScanResults {
+		encoded := &Failure{Key: result.Key.AppendTo(nil)}
+		if result.Err != nil {
+			encoded.Code, encoded.Message = string(problem.GetCode(result.Err)), result.Err.Error()
+		}
+		message.ScanResults = append(message.ScanResults, encoded)
 	}
 	for _, join := range assignment.Joins {
 		message.Joins = append(message.Joins, &Join{Claim: encodeClaim(join.Claim), Parts: encodeLocations(join.Parts)})
@@ -34,7 +41,16 @@ func (x *Assignment) Decode() (claim.Assignment, error) {
 	claims, err := decodeClaims(x.GetClaims())
 	assignment := claim.Assignment{
 		IsAnswer: x.GetIsAnswer(), Claims: claims,
-		QueueSlack: DecodeDuration(x.GetQueueSlackUs()), HasBackground: x.GetHasBackground(),
+		QueueSlack: DecodeDuration(x.GetQueueSlackUs()), HasBackground: x.GetHasBackground(), NameHash: x.GetNameHash(),
+	}
+	for _, message := range x.GetScanResults() {
+		key, err := segment.DecodeKey(message.GetKey())
+		if err != nil {
+			return assignment, err
+		} else if message.GetCode() != "" {
+			err = problem.Errorf(problem.Code(message.GetCode()), "%s", message.GetMessage())
+		}
+		assignment.ScanResults = append(assignment.ScanResults, claim.ScanResult{Key: key, Err: err})
 	}
 	for _, join := range x.GetJoins() {
 		joined, err := join.GetClaim().decode()
@@ -83,7 +99,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
 		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(), IsInputBound: encoded.IsInputBound,
 		AudioTrack: uint32(encoded.AudioTrack), AudioStart: encoded.AudioSegments.Start, AudioEnd: encoded.AudioSegments.End,
-		NeedsCompleteProbe: encoded.NeedsCompleteProbe,
+		NeedsCompleteProbe: encoded.NeedsCompleteProbe, ScanStart: encoded.ScanStart,
 	}
 	for _, next := range encoded.NextParts {
 		message.NextPartEnds = append(message.NextPartEnds, uint32(next.End))
@@ -113,6 +129,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
 		Age: DecodeDuration(x.GetAgeUs()), IsInputBound: x.GetIsInputBound(), NeedsCompleteProbe: x.GetNeedsCompleteProbe(),
 		AudioTrack: segment.Track(x.GetAudioTrack()), AudioSegments: segment.Range{Start: x.GetAudioStart(), End: x.GetAudioEnd()},
+		ScanStart: x.GetScanStart(),
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:
@@ -155,6 +172,15 @@ func EncodeReport(report claim.Report) *Report {
 	for _, id := range report.StalledClaims {
 		message.StalledClaims = append(message.StalledClaims, uint64(id))
 	}
+	for _, id := range report.HeldClaims {
+		message.HeldClaims = append(message.HeldClaims, uint64(id))
+	}
+	for _, stated := range report.ScanDemands {
+		message.ScanDemands = append(message.ScanDemands, &ScanDemand{
+			Title: EncodeTitleRef(stated.Title), Track: uint32(stated.Track), End: stated.End, SlackUs: stated.Slack.Microseconds(),
+			SegmentTrack: uint32(stated.SegmentTrack), SegmentIndex: stated.SegmentIndex,
+		})
+	}
 	if registration := report.Registration; registration != nil {
 		// Validated settings hold no value that JSON cannot represent.
 		settings, _ := json.Marshal(registration.Settings)
@@ -195,6 +221,16 @@ func (x *Report) Decode() (report claim.Report, err error) {
 	}
 	for _, id := range x.GetStalledClaims() {
 		report.StalledClaims = append(report.StalledClaims, claim.ID(id))
+	}
+	for _, id := range x.GetHeldClaims() {
+		report.HeldClaims = append(report.HeldClaims, claim.ID(id))
+	}
+	for _, stated := range x.GetScanDemands() {
+		report.ScanDemands = append(report.ScanDemands, claim.ScanDemand{
+			Title: stated.GetTitle().Decode(), Track: segment.Track(stated.GetTrack()), End: stated.GetEnd(),
+			Slack:        DecodeDuration(stated.GetSlackUs()),
+			SegmentTrack: segment.Track(stated.GetSegmentTrack()), SegmentIndex: stated.GetSegmentIndex(),
+		})
 	}
 	for offset, outcome := range x.GetOutcomes() {
 		if report.Outcomes[offset], err = outcome.decode(); err != nil {

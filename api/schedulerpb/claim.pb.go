@@ -44,6 +44,7 @@ type Claim struct {
 	AudioEnd           uint32          `protobuf:"varint,18,opt,name=audio_end,json=audioEnd,proto3" json:"audio_end,omitempty"`
 	NextPartEnds       []uint32        `protobuf:"varint,19,rep,packed,name=next_part_ends,json=nextPartEnds,proto3" json:"next_part_ends,omitempty"`
 	NeedsCompleteProbe bool            `protobuf:"varint,20,opt,name=needs_complete_probe,json=needsCompleteProbe,proto3" json:"needs_complete_probe,omitempty"`
+	ScanStart          uint32          `protobuf:"varint,21,opt,name=scan_start,json=scanStart,proto3" json:"scan_start,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -218,6 +219,97 @@ func (x *Claim) GetNeedsCompleteProbe() bool {
 	return false
 }
 
+func (x *Claim) GetScanStart() uint32 {
+	if x != nil {
+		return x.ScanStart
+	}
+	return 0
+}
+
+type ScanDemand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Title         *TitleRef              `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
+	Track         uint32                 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
+	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	SlackUs       int64                  `protobuf:"zigzag64,4,opt,name=slack_us,json=slackUs,proto3" json:"slack_us,omitempty"`
+	SegmentTrack  uint32                 `protobuf:"varint,5,opt,name=segment_track,json=segmentTrack,proto3" json:"segment_track,omitempty"`
+	SegmentIndex  uint32                 `protobuf:"varint,6,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanDemand) Reset() {
+	*x = ScanDemand{}
+	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanDemand) ProtoMessage() {}
+
+func (x *ScanDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanDemand.ProtoReflect.Descriptor instead.
+func (*ScanDemand) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ScanDemand) GetTitle() *TitleRef {
+	if x != nil {
+		return x.Title
+	}
+	return nil
+}
+
+func (x *ScanDemand) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *ScanDemand) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *ScanDemand) GetSlackUs() int64 {
+	if x != nil {
+		return x.SlackUs
+	}
+	return 0
+}
+
+func (x *ScanDemand) GetSegmentTrack() uint32 {
+	if x != nil {
+		return x.SegmentTrack
+	}
+	return 0
+}
+
+func (x *ScanDemand) GetSegmentIndex() uint32 {
+	if x != nil {
+		return x.SegmentIndex
+	}
+	return 0
+}
+
 type PartLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -228,7 +320,7 @@ type PartLocation struct {
 
 func (x *PartLocation) Reset() {
 	*x = PartLocation{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	mi := &file_schedulerpb_claim_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +332,7 @@ func (x *PartLocation) String() string {
 func (*PartLocation) ProtoMessage() {}
 
 func (x *PartLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[1]
+	mi := &file_schedulerpb_claim_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +345,7 @@ func (x *PartLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartLocation.ProtoReflect.Descriptor instead.
 func (*PartLocation) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{1}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PartLocation) GetId() uint64 {
@@ -280,7 +372,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[2]
+	mi := &file_schedulerpb_claim_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +384,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[2]
+	mi := &file_schedulerpb_claim_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +397,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{2}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Join) GetClaim() *Claim {
@@ -332,7 +424,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[3]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +436,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[3]
+	mi := &file_schedulerpb_claim_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +449,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{3}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Promotion) GetId() uint64 {
@@ -384,7 +476,7 @@ type Truncation struct {
 
 func (x *Truncation) Reset() {
 	*x = Truncation{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +488,7 @@ func (x *Truncation) String() string {
 func (*Truncation) ProtoMessage() {}
 
 func (x *Truncation) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[4]
+	mi := &file_schedulerpb_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +501,7 @@ func (x *Truncation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncation.ProtoReflect.Descriptor instead.
 func (*Truncation) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{4}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Truncation) GetId() uint64 {
@@ -439,13 +531,16 @@ type Assignment struct {
 	QueueSlackUs  int64   `protobuf:"zigzag64,5,opt,name=queue_slack_us,json=queueSlackUs,proto3" json:"queue_slack_us,omitempty"`
 	HasBackground bool    `protobuf:"varint,6,opt,name=has_background,json=hasBackground,proto3" json:"has_background,omitempty"`
 	Joins         []*Join `protobuf:"bytes,8,rep,name=joins,proto3" json:"joins,omitempty"`
+	// A result without an error has no code.
+	ScanResults   []*Failure `protobuf:"bytes,17,rep,name=scan_results,json=scanResults,proto3" json:"scan_results,omitempty"`
+	NameHash      uint64     `protobuf:"fixed64,18,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +552,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[5]
+	mi := &file_schedulerpb_claim_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +565,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetIsAnswer() bool {
@@ -536,6 +631,20 @@ func (x *Assignment) GetJoins() []*Join {
 	return nil
 }
 
+func (x *Assignment) GetScanResults() []*Failure {
+	if x != nil {
+		return x.ScanResults
+	}
+	return nil
+}
+
+func (x *Assignment) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
 type Registration struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -551,7 +660,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +672,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[6]
+	mi := &file_schedulerpb_claim_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +685,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Registration) GetName() string {
@@ -641,7 +750,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +762,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[7]
+	mi := &file_schedulerpb_claim_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +775,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{7}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -749,19 +858,21 @@ type Report struct {
 	IsHeartbeat              bool                   `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	BackgroundSchedulerCount uint32                 `protobuf:"varint,7,opt,name=background_scheduler_count,json=backgroundSchedulerCount,proto3" json:"background_scheduler_count,omitempty"`
 	// Set with the registration, and while the worker drains.
-	Node            *NodeState `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
-	RemuxShare      float32    `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
-	InputBoundCount uint32     `protobuf:"varint,15,opt,name=input_bound_count,json=inputBoundCount,proto3" json:"input_bound_count,omitempty"`
-	RemuxFault      string     `protobuf:"bytes,16,opt,name=remux_fault,json=remuxFault,proto3" json:"remux_fault,omitempty"`
-	SourceStall     string     `protobuf:"bytes,17,opt,name=source_stall,json=sourceStall,proto3" json:"source_stall,omitempty"`
-	StalledClaims   []uint64   `protobuf:"fixed64,18,rep,packed,name=stalled_claims,json=stalledClaims,proto3" json:"stalled_claims,omitempty"`
+	Node            *NodeState    `protobuf:"bytes,13,opt,name=node,proto3" json:"node,omitempty"`
+	RemuxShare      float32       `protobuf:"fixed32,14,opt,name=remux_share,json=remuxShare,proto3" json:"remux_share,omitempty"`
+	InputBoundCount uint32        `protobuf:"varint,15,opt,name=input_bound_count,json=inputBoundCount,proto3" json:"input_bound_count,omitempty"`
+	RemuxFault      string        `protobuf:"bytes,16,opt,name=remux_fault,json=remuxFault,proto3" json:"remux_fault,omitempty"`
+	SourceStall     string        `protobuf:"bytes,17,opt,name=source_stall,json=sourceStall,proto3" json:"source_stall,omitempty"`
+	StalledClaims   []uint64      `protobuf:"fixed64,18,rep,packed,name=stalled_claims,json=stalledClaims,proto3" json:"stalled_claims,omitempty"`
+	HeldClaims      []uint64      `protobuf:"fixed64,19,rep,packed,name=held_claims,json=heldClaims,proto3" json:"held_claims,omitempty"`
+	ScanDemands     []*ScanDemand `protobuf:"bytes,20,rep,name=scan_demands,json=scanDemands,proto3" json:"scan_demands,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_schedulerpb_claim_proto_msgTypes[8]
+	mi := &file_schedulerpb_claim_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +884,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_claim_proto_msgTypes[8]
+	mi := &file_schedulerpb_claim_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +897,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{8}
+	return file_schedulerpb_claim_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetRegistration() *Registration {
@@ -880,11 +991,25 @@ func (x *Report) GetStalledClaims() []uint64 {
 	return nil
 }
 
+func (x *Report) GetHeldClaims() []uint64 {
+	if x != nil {
+		return x.HeldClaims
+	}
+	return nil
+}
+
+func (x *Report) GetScanDemands() []*ScanDemand {
+	if x != nil {
+		return x.ScanDemands
+	}
+	return nil
+}
+
 var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\x94\x05\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xb3\x05\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -911,7 +1036,17 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"audioStart\x12\x1b\n" +
 	"\taudio_end\x18\x12 \x01(\rR\baudioEnd\x12$\n" +
 	"\x0enext_part_ends\x18\x13 \x03(\rR\fnextPartEnds\x120\n" +
-	"\x14needs_complete_probe\x18\x14 \x01(\bR\x12needsCompleteProbe\"8\n" +
+	"\x14needs_complete_probe\x18\x14 \x01(\bR\x12needsCompleteProbe\x12\x1d\n" +
+	"\n" +
+	"scan_start\x18\x15 \x01(\rR\tscanStart\"\xd0\x01\n" +
+	"\n" +
+	"ScanDemand\x125\n" +
+	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
+	"\x05track\x18\x02 \x01(\rR\x05track\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\x12\x19\n" +
+	"\bslack_us\x18\x04 \x01(\x12R\aslackUs\x12#\n" +
+	"\rsegment_track\x18\x05 \x01(\rR\fsegmentTrack\x12#\n" +
+	"\rsegment_index\x18\x06 \x01(\rR\fsegmentIndex\"8\n" +
 	"\fPartLocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +
@@ -924,7 +1059,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
 	"Truncation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xb0\x04\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\x90\x05\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x124\n" +
@@ -938,7 +1073,9 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"ownAddress\x12$\n" +
 	"\x0equeue_slack_us\x18\x05 \x01(\x12R\fqueueSlackUs\x12%\n" +
 	"\x0ehas_background\x18\x06 \x01(\bR\rhasBackground\x121\n" +
-	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\x1a>\n" +
+	"\x05joins\x18\b \x03(\v2\x1b.playhead.scheduler.v1.JoinR\x05joins\x12A\n" +
+	"\fscan_results\x18\x11 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\vscanResults\x12\x1b\n" +
+	"\tname_hash\x18\x12 \x01(\x06R\bnameHash\x1a>\n" +
 	"\x10PeerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11\"\xcc\x01\n" +
@@ -967,7 +1104,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xd2\x04\n" +
+	"\x10\v\"\xb9\x05\n" +
 	"\x06Report\x12G\n" +
 	"\fregistration\x18\x01 \x01(\v2#.playhead.scheduler.v1.RegistrationR\fregistration\x12:\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.OutcomeR\boutcomes\x12$\n" +
@@ -984,7 +1121,10 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\vremux_fault\x18\x10 \x01(\tR\n" +
 	"remuxFault\x12!\n" +
 	"\fsource_stall\x18\x11 \x01(\tR\vsourceStall\x12%\n" +
-	"\x0estalled_claims\x18\x12 \x03(\x06R\rstalledClaimsJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
+	"\x0estalled_claims\x18\x12 \x03(\x06R\rstalledClaims\x12\x1f\n" +
+	"\vheld_claims\x18\x13 \x03(\x06R\n" +
+	"heldClaims\x12D\n" +
+	"\fscan_demands\x18\x14 \x03(\v2!.playhead.scheduler.v1.ScanDemandR\vscanDemandsJ\x04\b\b\x10\tJ\x04\b\f\x10\r2d\n" +
 	"\fClaimService\x12T\n" +
 	"\fStreamClaims\x12\x1d.playhead.scheduler.v1.Report\x1a!.playhead.scheduler.v1.Assignment(\x010\x01B,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 
@@ -1000,42 +1140,47 @@ func file_schedulerpb_claim_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_claim_proto_rawDescData
 }
 
-var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_schedulerpb_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_schedulerpb_claim_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: playhead.scheduler.v1.Claim
-	(*PartLocation)(nil), // 1: playhead.scheduler.v1.PartLocation
-	(*Join)(nil),         // 2: playhead.scheduler.v1.Join
-	(*Promotion)(nil),    // 3: playhead.scheduler.v1.Promotion
-	(*Truncation)(nil),   // 4: playhead.scheduler.v1.Truncation
-	(*Assignment)(nil),   // 5: playhead.scheduler.v1.Assignment
-	(*Registration)(nil), // 6: playhead.scheduler.v1.Registration
-	(*Outcome)(nil),      // 7: playhead.scheduler.v1.Outcome
-	(*Report)(nil),       // 8: playhead.scheduler.v1.Report
-	nil,                  // 9: playhead.scheduler.v1.Assignment.PeerChangesEntry
-	(*TitleRef)(nil),     // 10: playhead.scheduler.v1.TitleRef
-	(*NodeState)(nil),    // 11: playhead.scheduler.v1.NodeState
+	(*ScanDemand)(nil),   // 1: playhead.scheduler.v1.ScanDemand
+	(*PartLocation)(nil), // 2: playhead.scheduler.v1.PartLocation
+	(*Join)(nil),         // 3: playhead.scheduler.v1.Join
+	(*Promotion)(nil),    // 4: playhead.scheduler.v1.Promotion
+	(*Truncation)(nil),   // 5: playhead.scheduler.v1.Truncation
+	(*Assignment)(nil),   // 6: playhead.scheduler.v1.Assignment
+	(*Registration)(nil), // 7: playhead.scheduler.v1.Registration
+	(*Outcome)(nil),      // 8: playhead.scheduler.v1.Outcome
+	(*Report)(nil),       // 9: playhead.scheduler.v1.Report
+	nil,                  // 10: playhead.scheduler.v1.Assignment.PeerChangesEntry
+	(*TitleRef)(nil),     // 11: playhead.scheduler.v1.TitleRef
+	(*Failure)(nil),      // 12: playhead.scheduler.v1.Failure
+	(*NodeState)(nil),    // 13: playhead.scheduler.v1.NodeState
 }
 var file_schedulerpb_claim_proto_depIdxs = []int32{
-	10, // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
-	1,  // 1: playhead.scheduler.v1.Claim.other_parts:type_name -> playhead.scheduler.v1.PartLocation
-	0,  // 2: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
-	1,  // 3: playhead.scheduler.v1.Join.parts:type_name -> playhead.scheduler.v1.PartLocation
-	0,  // 4: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
-	3,  // 5: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
-	4,  // 6: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
-	9,  // 7: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
-	2,  // 8: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
-	0,  // 9: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
-	6,  // 10: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
-	7,  // 11: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
-	11, // 12: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
-	8,  // 13: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
-	5,  // 14: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 0: playhead.scheduler.v1.Claim.title:type_name -> playhead.scheduler.v1.TitleRef
+	2,  // 1: playhead.scheduler.v1.Claim.other_parts:type_name -> playhead.scheduler.v1.PartLocation
+	11, // 2: playhead.scheduler.v1.ScanDemand.title:type_name -> playhead.scheduler.v1.TitleRef
+	0,  // 3: playhead.scheduler.v1.Join.claim:type_name -> playhead.scheduler.v1.Claim
+	2,  // 4: playhead.scheduler.v1.Join.parts:type_name -> playhead.scheduler.v1.PartLocation
+	0,  // 5: playhead.scheduler.v1.Assignment.claims:type_name -> playhead.scheduler.v1.Claim
+	4,  // 6: playhead.scheduler.v1.Assignment.promotions:type_name -> playhead.scheduler.v1.Promotion
+	5,  // 7: playhead.scheduler.v1.Assignment.truncations:type_name -> playhead.scheduler.v1.Truncation
+	10, // 8: playhead.scheduler.v1.Assignment.peer_changes:type_name -> playhead.scheduler.v1.Assignment.PeerChangesEntry
+	3,  // 9: playhead.scheduler.v1.Assignment.joins:type_name -> playhead.scheduler.v1.Join
+	12, // 10: playhead.scheduler.v1.Assignment.scan_results:type_name -> playhead.scheduler.v1.Failure
+	0,  // 11: playhead.scheduler.v1.Registration.claims:type_name -> playhead.scheduler.v1.Claim
+	7,  // 12: playhead.scheduler.v1.Report.registration:type_name -> playhead.scheduler.v1.Registration
+	8,  // 13: playhead.scheduler.v1.Report.outcomes:type_name -> playhead.scheduler.v1.Outcome
+	13, // 14: playhead.scheduler.v1.Report.node:type_name -> playhead.scheduler.v1.NodeState
+	1,  // 15: playhead.scheduler.v1.Report.scan_demands:type_name -> playhead.scheduler.v1.ScanDemand
+	9,  // 16: playhead.scheduler.v1.ClaimService.StreamClaims:input_type -> playhead.scheduler.v1.Report
+	6,  // 17: playhead.scheduler.v1.ClaimService.StreamClaims:output_type -> playhead.scheduler.v1.Assignment
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_claim_proto_init() }
@@ -1044,14 +1189,14 @@ func file_schedulerpb_claim_proto_init() {
 		return
 	}
 	file_schedulerpb_demand_proto_init()
-	file_schedulerpb_claim_proto_msgTypes[7].OneofWrappers = []any{}
+	file_schedulerpb_claim_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_claim_proto_rawDesc), len(file_schedulerpb_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -117,6 +117,7 @@ type Demand struct {
 	SessionState  uint32   `protobuf:"varint,14,opt,name=session_state,json=sessionState,proto3" json:"session_state,omitempty"`
 	SegmentCount  uint32   `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	CopiesAudio   bool     `protobuf:"varint,16,opt,name=copies_audio,json=copiesAudio,proto3" json:"copies_audio,omitempty"`
+	IsJob         bool     `protobuf:"varint,17,opt,name=is_job,json=isJob,proto3" json:"is_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *Demand) GetSegmentCount() uint32 {
 func (x *Demand) GetCopiesAudio() bool {
 	if x != nil {
 		return x.CopiesAudio
+	}
+	return false
+}
+
+func (x *Demand) GetIsJob() bool {
+	if x != nil {
+		return x.IsJob
 	}
 	return false
 }
@@ -748,7 +756,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xd4\x03\n" +
+	"generation\"\xeb\x03\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -767,7 +775,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x05stage\x18\r \x01(\rR\x05stage\x12#\n" +
 	"\rsession_state\x18\x0e \x01(\rR\fsessionState\x12#\n" +
 	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x12!\n" +
-	"\fcopies_audio\x18\x10 \x01(\bR\vcopiesAudioJ\x04\b\t\x10\n" +
+	"\fcopies_audio\x18\x10 \x01(\bR\vcopiesAudio\x12\x15\n" +
+	"\x06is_job\x18\x11 \x01(\bR\x05isJobJ\x04\b\t\x10\n" +
 	"\"b\n" +
 	"\tNodeState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +

@@ -28,6 +28,12 @@ type GatewayReport struct {
 	DeparturesAge time.Duration `json:"departures_age_ns"`
 }
 
+// DamageReport is the document of InspectionService.ReportDamage: the workers have failed to copy a segment of a damaged title.
+type DamageReport struct {
+	TitleID string `json:"title_id"`
+	Detail  string `json:"detail"`
+}
+
 // Peer is a gateway that shares its cache.
 type Peer struct {
 	// ID is unique for each start of a gateway.

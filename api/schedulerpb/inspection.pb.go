@@ -118,12 +118,13 @@ const file_schedulerpb_inspection_proto_rawDesc = "" +
 	"\x11InspectionRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x1e\n" +
 	"\bDocument\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json2\xf7\x02\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json2\xc9\x03\n" +
 	"\x11InspectionService\x12V\n" +
 	"\tGetStatus\x12(.playhead.scheduler.v1.InspectionRequest\x1a\x1f.playhead.scheduler.v1.Document\x12[\n" +
 	"\x0eExplainSegment\x12(.playhead.scheduler.v1.InspectionRequest\x1a\x1f.playhead.scheduler.v1.Document\x12X\n" +
 	"\vGetTimeline\x12(.playhead.scheduler.v1.InspectionRequest\x1a\x1f.playhead.scheduler.v1.Document\x12S\n" +
-	"\x0fExchangeReports\x12\x1f.playhead.scheduler.v1.Document\x1a\x1f.playhead.scheduler.v1.DocumentB,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
+	"\x0fExchangeReports\x12\x1f.playhead.scheduler.v1.Document\x1a\x1f.playhead.scheduler.v1.Document\x12P\n" +
+	"\fReportDamage\x12\x1f.playhead.scheduler.v1.Document\x1a\x1f.playhead.scheduler.v1.DocumentB,Z*github.com/dimora/playhead/api/schedulerpbb\x06proto3"
 
 var (
 	file_schedulerpb_inspection_proto_rawDescOnce sync.Once
@@ -147,12 +148,14 @@ var file_schedulerpb_inspection_proto_depIdxs = []int32{
 	0, // 1: playhead.scheduler.v1.InspectionService.ExplainSegment:input_type -> playhead.scheduler.v1.InspectionRequest
 	0, // 2: playhead.scheduler.v1.InspectionService.GetTimeline:input_type -> playhead.scheduler.v1.InspectionRequest
 	1, // 3: playhead.scheduler.v1.InspectionService.ExchangeReports:input_type -> playhead.scheduler.v1.Document
-	1, // 4: playhead.scheduler.v1.InspectionService.GetStatus:output_type -> playhead.scheduler.v1.Document
-	1, // 5: playhead.scheduler.v1.InspectionService.ExplainSegment:output_type -> playhead.scheduler.v1.Document
-	1, // 6: playhead.scheduler.v1.InspectionService.GetTimeline:output_type -> playhead.scheduler.v1.Document
-	1, // 7: playhead.scheduler.v1.InspectionService.ExchangeReports:output_type -> playhead.scheduler.v1.Document
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	1, // 4: playhead.scheduler.v1.InspectionService.ReportDamage:input_type -> playhead.scheduler.v1.Document
+	1, // 5: playhead.scheduler.v1.InspectionService.GetStatus:output_type -> playhead.scheduler.v1.Document
+	1, // 6: playhead.scheduler.v1.InspectionService.ExplainSegment:output_type -> playhead.scheduler.v1.Document
+	1, // 7: playhead.scheduler.v1.InspectionService.GetTimeline:output_type -> playhead.scheduler.v1.Document
+	1, // 8: playhead.scheduler.v1.InspectionService.ExchangeReports:output_type -> playhead.scheduler.v1.Document
+	1, // 9: playhead.scheduler.v1.InspectionService.ReportDamage:output_type -> playhead.scheduler.v1.Document
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const (
 	InspectionService_ExplainSegment_FullMethodName  = "/playhead.scheduler.v1.InspectionService/ExplainSegment"
 	InspectionService_GetTimeline_FullMethodName     = "/playhead.scheduler.v1.InspectionService/GetTimeline"
 	InspectionService_ExchangeReports_FullMethodName = "/playhead.scheduler.v1.InspectionService/ExchangeReports"
+	InspectionService_ReportDamage_FullMethodName    = "/playhead.scheduler.v1.InspectionService/ReportDamage"
 )
 
 // InspectionServiceClient is the client API for InspectionService service.
@@ -40,6 +41,8 @@ type InspectionServiceClient interface {
 	GetTimeline(ctx context.Context, in *InspectionRequest, opts ...grpc.CallOption) (*Document, error)
 	// ExchangeReports takes a GatewayReport, and returns a ReportReply.
 	ExchangeReports(ctx context.Context, in *Document, opts ...grpc.CallOption) (*Document, error)
+	// ReportDamage takes a DamageReport, and returns an empty document.
+	ReportDamage(ctx context.Context, in *Document, opts ...grpc.CallOption) (*Document, error)
 }
 
 type inspectionServiceClient struct {
@@ -90,6 +93,16 @@ func (c *inspectionServiceClient) ExchangeReports(ctx context.Context, in *Docum
 	return out, nil
 }
 
+func (c *inspectionServiceClient) ReportDamage(ctx context.Context, in *Document, opts ...grpc.CallOption) (*Document, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Document)
+	err := c.cc.Invoke(ctx, InspectionService_ReportDamage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InspectionServiceServer is the server API for InspectionService service.
 // All implementations must embed UnimplementedInspectionServiceServer
 // for forward compatibility.
@@ -105,6 +118,8 @@ type InspectionServiceServer interface {
 	GetTimeline(context.Context, *InspectionRequest) (*Document, error)
 	// ExchangeReports takes a GatewayReport, and returns a ReportReply.
 	ExchangeReports(context.Context, *Document) (*Document, error)
+	// ReportDamage takes a DamageReport, and returns an empty document.
+	ReportDamage(context.Context, *Document) (*Document, error)
 	mustEmbedUnimplementedInspectionServiceServer()
 }
 
@@ -126,6 +141,9 @@ func (UnimplementedInspectionServiceServer) GetTimeline(context.Context, *Inspec
 }
 func (UnimplementedInspectionServiceServer) ExchangeReports(context.Context, *Document) (*Document, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeReports not implemented")
+}
+func (UnimplementedInspectionServiceServer) ReportDamage(context.Context, *Document) (*Document, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
 }
 func (UnimplementedInspectionServiceServer) mustEmbedUnimplementedInspectionServiceServer() {}
 func (UnimplementedInspectionServiceServer) testEmbeddedByValue()                           {}
@@ -220,6 +238,24 @@ func _InspectionService_ExchangeReports_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _InspectionService_ReportDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Document)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectionServiceServer).ReportDamage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: InspectionService_ReportDamage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectionServiceServer).ReportDamage(ctx, req.(*Document))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // InspectionService_ServiceDesc is the grpc.ServiceDesc for InspectionService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -242,6 +278,10 @@ var InspectionService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeReports",
 			Handler:    _InspectionService_ExchangeReports_Handler,
+		},
+		{
+			MethodName: "ReportDamage",
+			Handler:    _InspectionService_ReportDamage_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

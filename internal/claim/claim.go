@@ -26,7 +26,7 @@ const MaxSegmentCount = 15
 // ID identifies a claim across schedulers and their restarts.
 type ID uint64
 
-// Claim is a lease on consecutive segments of one track, or on a probe.
+// Claim is a lease on consecutive segments of one track, or on a probe, a scan or an index pass.
 type Claim struct {
 	ID       ID
 	Title    segment.TitleRef
@@ -51,6 +51,8 @@ type Claim struct {
 	IsInputBound bool
 	// NeedsCompleteProbe fails a probe that lacks a chunk with problem.IncompleteProbe, because another worker may read that.
 	NeedsCompleteProbe bool
+	// ScanStart is the index of the latest object of a scan track, or 0. The scan continues from there.
+	ScanStart uint32
 	// AudioSegments of the copied AudioTrack lie within Segments. The worker also publishes them, and reports no Outcome.
 	AudioTrack    segment.Track
 	AudioSegments segment.Range
@@ -111,6 +113,9 @@ type Assignment struct {
 	Joins       []Join
 	Promotions  []Promotion
 	Truncations []Truncation
+	ScanResults []ScanResult
+	// NameHash is the scheduler's identity in rendezvous hashing, or 0 while it refuses demand.
+	NameHash uint64
 	// QueueSlack is the slack of the scheduler's most urgent unclaimed segment, or IdleSlack.
 	QueueSlack time.Duration
 	// HasBackground reports whether the scheduler has unclaimed background work.
@@ -151,6 +156,10 @@ type Report struct {
 	SourceStall string
 	// StalledClaims lists the claims that have mostly waited for their source, for at least a second, and still do.
 	StalledClaims []ID
+	// HeldClaims lists the claims whose output waits for a scan.
+	HeldClaims []ID
+	// ScanDemands replaces those of the previous report.
+	ScanDemands []ScanDemand
 	// BackgroundSchedulerCount is the number of schedulers that have background work.
 	// They divide the background share and byte budget among them.
 	BackgroundSchedulerCount int

@@ -71,6 +71,8 @@ type Demand struct {
 	// SinceSeek is the time from the last play or seek to the statement.
 	SinceSeek time.Duration
 	Session   Session
+	// IsJob gives the background windows every idle slot, outside the byte budget, and reports their failures.
+	IsJob bool
 }
 
 // Backpressure reports which tiers a scheduler currently refuses. The zero value refuses none.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"runtime"
 	"slices"
 	"time"
@@ -31,6 +32,16 @@ func (s *server) ExplainSegment(_ context.Context, request *schedulerpb.Inspecti
 // GetTimeline implements schedulerpb.InspectionServiceServer.
 func (s *server) GetTimeline(_ context.Context, request *schedulerpb.InspectionRequest) (*schedulerpb.Document, error) {
 	return s.buildDocument(request, func(key segment.Key) any { return s.dispatcher.BuildTimeline(key.Title) })
+}
+
+// ReportDamage implements schedulerpb.InspectionServiceServer.
+func (s *server) ReportDamage(_ context.Context, request *schedulerpb.Document) (*schedulerpb.Document, error) {
+	var report schedulerpb.DamageReport
+	if err := json.Unmarshal(request.GetJson(), &report); err != nil {
+		return nil, err
+	}
+	s.update(func(now time.Duration) { s.dispatcher.RecordDamage(now, report.TitleID, errors.New(report.Detail)) })
+	return &schedulerpb.Document{}, nil
 }
 
 func (s *server) buildDocument(

@@ -96,6 +96,8 @@ type server struct {
 	isDraining                         bool
 	storeErr                           error
 	storeOutageTicks, watchOutageTicks int
+	// isAccepting is the result of checkAcceptanceLocked at the last tick.
+	isAccepting bool
 }
 
 // Run serves one scheduler until ctx is done, and then hands its demand over to the others.
@@ -204,6 +206,7 @@ func (s *server) tick() {
 		s.dispatcher.SetStoreCapacity(capacity)
 		s.dispatcher.Tick(now)
 		s.updateWorkerAddressesLocked()
+		s.isAccepting = s.checkAcceptanceLocked() == nil
 	})
 }
 

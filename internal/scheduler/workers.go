@@ -7,6 +7,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // workerStream is the state of one claim stream. The server's mutex guards it.
@@ -87,6 +88,9 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 // SendAssignment implements dispatch.Effects.
 func (s *server) SendAssignment(id dispatch.WorkerID, assignment claim.Assignment) {
 	receiver := s.workers[id]
+	if s.isAccepting {
+		assignment.NameHash = segment.HashTitle(s.node.Name)
+	}
 	queued := queuedAssignment{Assignment: assignment, peerChanges: receiver.peerChanges}
 	if !receiver.knowsOwnAddress {
 		queued.ownAddress = receiver.address

@@ -24,8 +24,12 @@ func (q *workQueue) pushClaims() {
 			if !q.pushCursor(preferCachingWorker(head, target), head, slack) {
 				return
 			}
-		case head == nil && victimSlack == claim.IdleSlack && q.claimBackground(target, claim.BackgroundSlack):
+		case head == nil && victimSlack == claim.IdleSlack && q.claimIdleWork(target):
 			q.pool.recordPush(target, claim.BackgroundSlack)
+		// While index passes hold all slots, no worker requests the share.
+		case head == nil && victimSlack > claim.MaxForegroundSlack && target.countLeases((*lease).isPass) > 0 &&
+			q.isShareDue() && q.claimBackground(target, shareClaimSlack):
+			q.pool.recordPush(target, shareClaimSlack)
 		default:
 			return
 		}
@@ -86,7 +90,7 @@ func (q *workQueue) answerRequests(requester *worker, count int) {
 			q.leases.sendClaim(requester, head, q.planner.planClaim(requester, head, q.computeClaimSlack(head, slack)))
 			q.startViewer(head, slack)
 			q.updateCursor(head)
-		case !q.claimBackground(requester, claim.BackgroundSlack):
+		case !q.claimIdleWork(requester):
 			return
 		}
 	}
@@ -98,7 +102,7 @@ func (q *workQueue) computeQueueSlack() time.Duration {
 	switch {
 	case q.isShareDue():
 		return min(slack, shareQueueSlack)
-	case q.canClaimBackground():
+	case q.canClaimBackground() || q.canClaimJob():
 		return min(slack, claim.BackgroundSlack)
 	default:
 		return slack

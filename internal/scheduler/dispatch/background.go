@@ -133,19 +133,26 @@ func (q *workQueue) claimBackground(holder *worker, slack time.Duration) bool {
 // segment of the title's next viewer that has one, or nil.
 func (q *workQueue) findBackgroundSegment(next *title) *cursor {
 	var first *cursor
-	for remaining := len(next.viewers); remaining > 0 && first == nil && next.isSchedulable(); remaining-- {
+	for remaining := len(next.viewers); remaining > 0 && first == nil; remaining-- {
 		next.backgroundOffset = (next.backgroundOffset + 1) % len(next.viewers)
-		current := next.viewers[next.backgroundOffset]
-		for _, window := range current.Windows {
-			if window.Tier != demand.Background || current.session.isWaiting() {
-				continue
-			}
-			for _, candidate := range current.cursors {
-				index := q.findBackgroundIndex(candidate.track, window)
-				if index < window.End && (first == nil || index < first.index) && !candidate.awaitsVideo(index) {
-					first = &cursor{viewer: current, track: candidate.track, index: index}
-					first.entersAt = first.computeEntry(index)
-				}
+		if current := next.viewers[next.backgroundOffset]; !current.IsJob {
+			first = q.findBackgroundCursor(current)
+		}
+	}
+	return first
+}
+
+// findBackgroundCursor returns an unqueued cursor at the first claimable background segment of current, or nil.
+func (q *workQueue) findBackgroundCursor(current *viewer) (first *cursor) {
+	for _, window := range current.Windows {
+		if window.Tier != demand.Background || current.session.isWaiting() || !current.title.isSchedulable() {
+			continue
+		}
+		for _, candidate := range current.cursors {
+			index := q.findBackgroundIndex(candidate.track, window)
+			if index < window.End && (first == nil || index < first.index) && !candidate.awaitsVideo(index) {
+				first = &cursor{viewer: current, track: candidate.track, index: index}
+				first.entersAt = first.computeEntry(index)
 			}
 		}
 	}

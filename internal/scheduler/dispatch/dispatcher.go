@@ -71,6 +71,9 @@ type environment struct {
 	costs             costModel
 	statistics        statistics
 	ledger            *ledger.Ledger
+	damages           damageList
+	// hasScanChanges means that a scan can need a claim or an answer.
+	hasScanChanges bool
 }
 
 // Dispatcher passes the inputs of one scheduler to its parts. It is not safe for concurrent use.
@@ -83,6 +86,7 @@ type Dispatcher struct {
 	planner  *claimPlanner
 	leases   *leaseTable
 	queue    *workQueue
+	scans    *scanQueue
 
 	viewers map[GatewayID]map[demand.ID]*viewer
 	// silenceChecks holds the viewers by the time from which they can be silent.
@@ -110,6 +114,7 @@ func New(config Config, effects Effects) *Dispatcher {
 		environment: shared, titles: d.titles, pool: d.pool, planner: d.planner, leases: d.leases,
 		background: backgroundState{schedulerCount: 1},
 	}
+	d.scans = &scanQueue{environment: shared, titles: d.titles, pool: d.pool, leases: d.leases}
 	return d
 }
 
@@ -226,7 +231,7 @@ func (d *Dispatcher) SetStoreBackpressure(backpressure demand.Backpressure) {
 
 // Tick must be called every claim.TickInterval.
 func (d *Dispatcher) Tick(now time.Duration) {
-	d.now = now
+	d.now, d.hasScanChanges = now, true
 	d.leases.checkWorkers()
 	d.pool.expireQuarantines()
 	d.planner.updateWaitTarget(d.queue.measureSlack())
@@ -261,6 +266,7 @@ func (d *Dispatcher) Flush(now time.Duration) {
 	d.applySessionChanges()
 	d.rescanTitles()
 	d.leases.pushRetries()
+	d.scans.pushClaims()
 	d.queue.pushClaims()
 	for len(d.pool.unflushed) > 0 {
 		last := len(d.pool.unflushed) - 1

@@ -14,11 +14,16 @@ import (
 func (d *Dispatcher) ExplainSegment(now time.Duration, key segment.Key) client.SegmentExplanation {
 	d.now = now
 	explanation := client.SegmentExplanation{Track: key.Track.String(), State: client.StateUndemanded, Claims: []client.Claim{}}
-	if d.titles.byVersion[key.Title] == nil || d.titles.byVersion[key.Title].findTrack(key.Track) == nil {
+	explained := d.titles.byVersion[key.Title]
+	if explained == nil {
 		return explanation
+	} else if key.Track.IsCopied() && explained.isScanning(key) {
+		explanation.State = client.StateScanning
 	}
-	current := d.titles.byVersion[key.Title].findTrack(key.Track)
-	if current.ready.Contains(key.Index) {
+	current := explained.findTrack(key.Track)
+	if current == nil {
+		return explanation
+	} else if current.ready.Contains(key.Index) {
 		explanation.State = client.StateReady
 		return explanation
 	}
@@ -35,6 +40,9 @@ func (d *Dispatcher) ExplainSegment(now time.Duration, key segment.Key) client.S
 	}
 	for _, held := range pending.leases {
 		explanation.State, explanation.Rank = client.StateEncoding, 0
+		if held.isHeld {
+			explanation.State = client.StateScanning
+		}
 		explanation.Claims = append(explanation.Claims,
 			client.Claim{Worker: held.holder.Name, AgeSeconds: (now - held.progressedAt).Seconds()})
 	}

@@ -33,6 +33,8 @@ type failure struct {
 	attemptCount int
 	// isFinal means that err is reported to viewers.
 	isFinal bool
+	// hasJob means that a job demands the title. It waits for the result, as the viewer of a soon window does.
+	hasJob bool
 	// workers holds the workers that have failed since the last final failure.
 	workers []*worker
 	// retryHolder is the worker that got the latest retry.
@@ -50,7 +52,7 @@ func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 		return f.failedAt + otherWorkerTimeout
 	case !f.isFinal:
 		return f.failedAt + time.Duration(f.attemptCount-1)*attemptDelay
-	case tier == demand.Must, tier == demand.Soon && !problem.GetCode(f.err).IsPermanent():
+	case tier == demand.Must, (tier == demand.Soon || f.hasJob) && !problem.GetCode(f.err).IsPermanent():
 		return f.failedAt + mustRetryDelay
 	default:
 		return f.failedAt + farRetryDelay
@@ -78,6 +80,7 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	failed := pending.failure
 	failed.err, failed.failedAt = err, t.now
 	failed.attemptCount++
+	failed.hasJob = slices.ContainsFunc(failedTrack.title.viewers, func(current *viewer) bool { return current.IsJob })
 	// A run reads ahead, so its error can belong to a later segment. The retry is a single segment.
 	isPermanent := problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
 	failed.awaitsOtherWorker = t.addRetry(held, index, isPermanent)
@@ -88,17 +91,24 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	failed.workers = nil
 	isReview := held.Track == segment.TrackManifest && index > 0
 	isPostponed := isReview && problem.GetCode(err) == problem.Busy // Viewers get the stored version meanwhile.
-	if !isPostponed && (held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone()) {
+	if problem.GetCode(err) == problem.SourceDamaged {
+		t.damages.addDamage(damage{held.Title.ID, held.Title.Key(held.Track, index), err, t.now})
+	} else if !isPostponed && (held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone()) {
 		t.statistics.recordFinalFailure(t.now, held.Title.ID, err)
 	}
 	failedTrack.title.hasFailure = true
 	var notified []GatewayID
 	for _, current := range failedTrack.title.viewers {
-		if current.findTier(index) <= demand.Soon && !slices.Contains(notified, current.gateway) {
+		if current.waitsFor(current.findTier(index)) && !slices.Contains(notified, current.gateway) {
 			notified = append(notified, current.gateway)
 			t.effects.SendFailure(current.gateway, held.Title.Key(held.Track, index), err)
 		}
 	}
+}
+
+// waitsFor reports whether the viewer's gateway needs the failures of its segments at tier.
+func (v *viewer) waitsFor(tier demand.Tier) bool {
+	return tier <= demand.Soon || tier == demand.Background && v.IsJob
 }
 
 func (t *track) endBackoff() {
@@ -118,7 +128,8 @@ func (t *leaseTable) sendKnownFailures(current *viewer) {
 	}
 	for _, window := range current.Windows {
 		for _, queued := range current.cursors {
-			if index := queued.track.ready.FindMissing(window.Start); window.Tier == demand.Soon && index < window.End {
+			if index := queued.track.ready.FindMissing(window.Start); window.Tier != demand.Must && current.waitsFor(window.Tier) &&
+				index < window.End {
 				t.sendKnownFailure(current, queued.track, index)
 			}
 		}

@@ -60,6 +60,7 @@ type schedulerHarness struct {
 	truncations   []claim.Truncation
 	promotions    []claim.Promotion
 	failures      []error
+	scanResults   []claim.ScanResult
 	sessionStates map[demand.ID]demand.SessionState
 }
 
@@ -84,6 +85,7 @@ func (h *schedulerHarness) SendAssignment(worker dispatch.WorkerID, assignment c
 	for _, join := range assignment.Joins {
 		h.joins, h.holders[join.ID] = append(h.joins, join), worker
 	}
+	h.scanResults = append(h.scanResults, assignment.ScanResults...)
 	h.truncations, h.promotions = append(h.truncations, assignment.Truncations...), append(h.promotions, assignment.Promotions...)
 }
 

@@ -36,6 +36,9 @@ func (t *leaseTable) checkWorkers() {
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
 			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
 			held := checked.leases[checked.checkedOffset]
+			if held.isHeld || held.isPass() {
+				continue
+			}
 			if held.Track == segment.TrackManifest && held.Tier == demand.Must {
 				t.probeCount++
 			}
@@ -136,11 +139,14 @@ func (t *leaseTable) hedgeLease(held *lease) {
 		hedge.Part, hedge.Cost = held.Part, t.costs.estimateStepCost(held, target)
 	}
 	if pushed := t.pushClaim(target, first, hedge); pushed != nil {
-		pushed.isHedge = true
-		t.titles.scheduleRescan(held.track.title, t.now)
-		t.statistics.HedgeCount++
-		t.hedges = append(t.hedges, pushed)
+		t.addHedge(pushed)
 	}
+}
+
+func (t *leaseTable) addHedge(added *lease) {
+	added.isHedge, t.hedges = true, append(t.hedges, added)
+	t.titles.scheduleRescan(added.track.title, t.now)
+	t.statistics.HedgeCount++
 }
 
 // selectHedgeTarget returns the worker for a hedge of held, or nil. A worker whose probe was incomplete would publish

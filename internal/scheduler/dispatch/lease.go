@@ -43,6 +43,9 @@ type lease struct {
 	isHedge bool
 	// isStalled means that the holder's last report lists the claim in StalledClaims.
 	isStalled bool
+	// isHeld means that it lists the claim in HeldClaims, as it has since heldAt.
+	isHeld bool
+	heldAt time.Duration
 	// hasUrgentPublish means that a viewer soon needs a segment before nextIndex.
 	hasUrgentPublish bool
 	// costRatio is the time that the encoded parts took, over the estimate for the first.
@@ -109,6 +112,14 @@ func (t *leaseTable) addLease(holder *worker, claimed *track, owner *viewer, gra
 	return added
 }
 
+// setHeld excludes a wait for a scan from the time of the current step.
+func (l *lease) setHeld(now time.Duration, isHeld bool) {
+	if l.isHeld {
+		l.progressedAt += now - l.heldAt
+	}
+	l.isHeld, l.heldAt = isHeld, now
+}
+
 func (t *leaseTable) recordOutput(held *lease, segmentCount int) {
 	if held.Part.IsWhole() {
 		t.ledger.RecordOutput(float64(segmentCount) * t.costs.estimateSize(held.Track))
@@ -118,6 +129,7 @@ func (t *leaseTable) recordOutput(held *lease, segmentCount int) {
 func (t *leaseTable) removeLease(held *lease) {
 	t.uncoverSegments(held, held.Segments.Start)
 	held.setOwner(nil)
+	t.hasScanChanges = t.hasScanChanges || held.track.scan != nil
 	held.holder.leases = deleteLease(held.holder.leases, held)
 	if held.isHedge {
 		held.isHedge = false
@@ -160,6 +172,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	t.statistics.recordEncodeTime(outcome)
 	if outcome.Kind == claim.Encoded {
 		sender.hasOverdueEncode = false // The store's ready event can have ended the lease already.
+		sender.faults.recordSuccess()
 	}
 	if offset < 0 {
 		return
@@ -170,7 +183,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	case claim.Published:
 		t.markReady(held.track, index)
 	case claim.Released:
-		if held.Tier == demand.Must && t.now-held.progressedAt > 2*overdueMargin {
+		if held.Tier == demand.Must && !held.isPass() && t.now-held.progressedAt > 2*overdueMargin {
 			held.markOverdue() // A worker defers the claims of a title whose reads have stalled.
 		}
 		t.shortenLease(held, index)
@@ -216,7 +229,7 @@ func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 // threads for all must work, and a lagging queue has no other. Admission then needs the slot time of those steps.
 func (t *leaseTable) selectCostSample(held *lease, outcome claim.Outcome) bool {
 	if held.Track.Kind() != segment.KindVideo || outcome.BusyTime == 0 {
-		return outcome.IsCostSample
+		return outcome.IsCostSample && !held.isPass() && !held.Track.IsScan() // They share the cost profile of probes.
 	}
 	if t.threadedStepCount++; outcome.IsCostSample {
 		t.threadedStepCount = 0
@@ -254,7 +267,7 @@ func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 // isNewClaimFaster reports whether held would miss the wait target for the segment of needed, and a new claim would do better.
 func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 	timeLeft := max(needed.entersAt-t.now, 0)
-	if timeLeft > demand.MustHorizon || !held.Part.IsWhole() {
+	if timeLeft > demand.MustHorizon || !held.Part.IsWhole() || held.isHeld {
 		return false
 	}
 	remaining := t.estimateRemainingCost(held, needed.index)
@@ -286,7 +299,8 @@ func (t *leaseTable) cancelAbandonedLeases(previous *viewer) {
 			continue
 		}
 		held.setOwner(nil)
-		if held.nextIndex >= held.Segments.End {
+		// A pass continues until its title expires, because a new one would start from the first byte.
+		if held.nextIndex >= held.Segments.End || held.isPass() {
 			continue
 		}
 		viewers := previous.title.viewers

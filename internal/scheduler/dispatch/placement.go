@@ -57,14 +57,19 @@ func (w *worker) takesInputBoundClaim() bool {
 // findInputBoundTarget takes the workers in turn, and prefers one without must work. It can return nil.
 func (p *workerPool) findInputBoundTarget() (target *worker) {
 	for range min(len(p.targets), inputBoundChoiceCount) {
-		p.inputBoundOffset = (p.inputBoundOffset + 1) % len(p.targets)
-		if candidate := p.targets[p.inputBoundOffset].Value; candidate.takesInputBoundClaim() {
+		if candidate := p.takeNextWorker(); candidate.takesInputBoundClaim() {
 			if target = candidate; target.slots.GetMaxSlack() >= 0 {
 				break
 			}
 		}
 	}
 	return target
+}
+
+// takeNextWorker returns the workers in turn. There must be one.
+func (p *workerPool) takeNextWorker() *worker {
+	p.inputBoundOffset = (p.inputBoundOffset + 1) % len(p.targets)
+	return p.targets[p.inputBoundOffset].Value
 }
 
 // expediteIfInputBound lets the next pushClaims send the must work of a queued cursor ahead of all work that needs a slot.

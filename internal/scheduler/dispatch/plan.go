@@ -5,6 +5,7 @@ import (
 
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -27,6 +28,11 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 	planned := claim.Claim{
 		Title: first.track.title.TitleRef, Track: first.track.id, Tier: first.viewer.findTier(first.index),
 		Slack: slack, Age: p.now - first.entersAt, IsBlocking: first.isBlocking() && !first.viewer.session.isBulk(),
+	}
+	if first.track.isPass() {
+		planned.Segments, planned.Cost = segment.Range{Start: first.index, End: first.index + 1}, passCost
+		planned.Slack = max(slack, demand.MustHorizon) // Must work always preempts it.
+		return planned
 	}
 	planned.IsInputBound = p.isInputBound(first.track) && holder.takesInputBoundClaim()
 	planned.Part = p.choosePart(first, holder)

@@ -3,6 +3,8 @@ package dispatch
 import (
 	"slices"
 	"time"
+
+	"github.com/dimora/playhead/internal/problem"
 )
 
 const (
@@ -23,6 +25,19 @@ type workerFaults struct {
 	duration time.Duration
 	// isSharedOutage means that the other worker's success can be due to the end of a source outage.
 	isSharedOutage bool
+}
+
+// isTitleFault reports whether err names the content of a title as its cause.
+func isTitleFault(err error) bool {
+	code := problem.GetCode(err)
+	return code == problem.SourceDamaged || code == problem.UnsupportedMedia || code == problem.SourceArchived
+}
+
+// recordSuccess clears a count that damaged titles can explain: the other worker can have had the lost bytes in its cache.
+func (f *workerFaults) recordSuccess() {
+	if f.count > 0 && isTitleFault(f.lastErr) {
+		f.count--
+	}
 }
 
 func (p *workerPool) recordWorkerFault(suspect *worker, err error) {

@@ -27,6 +27,8 @@ type workQueue struct {
 	// queues holds the cursors of each class, keyed by the time at which their slack is zero.
 	queues     [classCount]timeheap.Heap[*cursor]
 	background backgroundState
+	// jobs holds the demands with IsJob that may have a claimable segment, oldest first.
+	jobs timeheap.Heap[*viewer]
 	// inputBound lists the cursors for pushInputBoundClaims.
 	inputBound []*cursor
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
@@ -116,6 +118,8 @@ func (q *workQueue) delayStoppedPlayhead(current *cursor) {
 func (c *cursor) computeEntry(index uint32) time.Duration {
 	if c.viewer.findTier(index) == demand.Must {
 		return max(c.track.pending[index].enteredAt, c.viewer.startedAt)
+	} else if c.viewer.IsJob {
+		return c.viewer.playsAt + claim.BackgroundSlack // No playhead approaches, so its runs are long and never split.
 	}
 	return c.viewer.playsAt + max(c.viewer.computeEntryDelay(index), 0)
 }

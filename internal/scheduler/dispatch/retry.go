@@ -73,7 +73,7 @@ func (t *leaseTable) pushRetries() {
 	t.retries = slices.DeleteFunc(t.retries, func(listed retry) bool {
 		if listed.failed.track.ready.Contains(listed.index) {
 			for _, suspect := range listed.failure.workers {
-				if !listed.failure.hadIncompleteProbe {
+				if listed.provesWorkerFault() {
 					t.pool.recordWorkerFault(suspect, listed.failure.err)
 					suspect.faults.isSharedOutage = listed.failure.isSharedOutage(t.now)
 				}
@@ -90,6 +90,12 @@ func (t *leaseTable) pushRetries() {
 			}
 		}
 	}
+}
+
+// provesWorkerFault reports whether another worker's success shows that the failed ones are at fault.
+// A run reads ahead, so the damage that it has met can lie in a later segment.
+func (r retry) provesWorkerFault() bool {
+	return !r.failure.hadIncompleteProbe && (!isTitleFault(r.failure.err) || r.failed.Segments.Len() == 1)
 }
 
 // isSharedOutage reports whether the source was recently unavailable to the worker of the retry too.

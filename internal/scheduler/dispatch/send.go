@@ -45,7 +45,7 @@ func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Cla
 		holder.inputBoundCount++
 		t.pool.rankWorker(holder)
 	}
-	planned.NeedsCompleteProbe = planned.Track == segment.TrackManifest && t.needsCompleteProbe(holder, first)
+	planned.NeedsCompleteProbe = planned.Track.Kind() == segment.KindMetadata && t.needsCompleteProbe(holder, first)
 	planned.ID = t.allocateClaimIDs(1 + len(planned.NextParts))
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)

@@ -29,13 +29,14 @@ type sessionTable struct {
 type session struct {
 	table *sessionTable
 	// id is zero for a probe or a request outside any session. Those have no sustained cost, and never wait.
-	id      demand.ID
-	client  uint64
-	stage   demand.Stage
-	isProbe bool
-	viewers []*viewer
-	account *ledger.Account
-	pacer   pacer
+	id     demand.ID
+	client uint64
+	stage  demand.Stage
+	// isProbe also covers an index pass, which has isPass too.
+	isProbe, isPass bool
+	viewers         []*viewer
+	account         *ledger.Account
+	pacer           pacer
 	// hasLostGateway is the reason for the last removal of a viewer.
 	hasLostGateway bool
 	// movedTitle is a title that the admitted session has played on another scheduler, or nil.
@@ -49,8 +50,8 @@ type session struct {
 
 func (s *session) isWaiting() bool { return s.account.GetState() == demand.Waiting }
 
-// isBulk reports whether the session is one of more than a player would open, as from a download tool.
-func (s *session) isBulk() bool { return s.requesters != nil && s.requesters.isBulk }
+// isBulk reports whether the session is one of more than a player would open, as from a download tool, or an index pass.
+func (s *session) isBulk() bool { return s.isPass || s.requesters != nil && s.requesters.isBulk }
 
 func (s *session) HandleStateChange() { s.table.changedSessions = append(s.table.changedSessions, s) }
 
@@ -120,14 +121,15 @@ func (t *sessionTable) updateSession(current *viewer, stated demand.Demand) {
 
 func (t *sessionTable) ensureSession(stated demand.Demand) *session {
 	id, client := stated.Session.ID, stated.Session.Client
-	isProbe := slices.Contains(stated.Tracks, segment.TrackManifest)
+	isPass := slices.Contains(stated.Tracks, segment.TrackIndexRecord)
+	isProbe := isPass || slices.Contains(stated.Tracks, segment.TrackManifest)
 	if isProbe {
 		// A probe neither waits with its session nor ranks with a download from the same address.
 		id, client = 0, client+1
 	}
 	found := t.byID[id]
 	if found == nil {
-		found = &session{table: t, id: id, client: client, stage: stated.Session.Stage, isProbe: isProbe}
+		found = &session{table: t, id: id, client: client, stage: stated.Session.Stage, isProbe: isProbe, isPass: isPass}
 		found.expiryNode.Value, found.requesterNode.Value = found, found
 		found.account = ledger.NewAccount(found, client, t.now-stated.Age-stated.SinceSeek)
 		if id != 0 {

@@ -23,6 +23,8 @@ const (
 // every viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
 func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogram) {
 	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now)}
+	damagedTitles, damageFaults := d.damages.describeTitles(d.now)
+	status.DamagedTitles, status.Faults = damagedTitles, append(status.Faults, damageFaults...)
 	status.WaitingSessionCount, status.AdmissionLimit = d.ledger.GetSums().WaitingCount, d.ledger.FindLimit()
 	if d.statistics.sizeAdvice != "" && d.now-d.statistics.sizeAdviceAt < bucketCount*bucketDuration {
 		status.Faults = append(status.Faults, client.Fault{Health: client.HealthOverloaded, Detail: d.statistics.sizeAdvice})
@@ -51,7 +53,7 @@ func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogr
 		for _, current := range listed.tracks {
 			current.addQueueDepths(&depths)
 			for _, pending := range current.pending {
-				if pending.viewerCount > 0 && pending.isOverdue(d.now) &&
+				if pending.viewerCount > 0 && pending.isOverdue(d.now) && !current.isPass() &&
 					(current.id == segment.TrackManifest || !listed.isProbeUndone()) {
 					waits.Add(d.now - pending.enteredAt)
 					status.OverdueCount++

@@ -76,6 +76,8 @@ type track struct {
 	// failureCount counts consecutive failures, which suspend work outside must windows until resumesAt.
 	failureCount int
 	resumesAt    [demand.TierCount]time.Duration
+	// scan is nil unless workers demand the track.
+	scan *scan
 }
 
 type pendingSegment struct {
@@ -234,12 +236,13 @@ func (d *Dispatcher) applySnapshot(changed *title, ready map[segment.Track]segme
 			}
 		}
 	}
-	changed.hasSnapshot = true
+	changed.hasSnapshot, d.hasScanChanges = true, true
 	d.titles.scheduleRescan(changed, d.now)
 }
 
 func (t *leaseTable) markReady(current *track, index uint32) {
 	current.ready.Add(index)
+	t.hasScanChanges = t.hasScanChanges || current.scan != nil
 	t.titles.requeueAudio(current, index)
 	pending := current.pending[index]
 	if pending == nil {
@@ -250,7 +253,10 @@ func (t *leaseTable) markReady(current *track, index uint32) {
 		t.titles.scheduleRescan(current.title, t.now)
 	}
 	current.endBackoff()
-	if pending.viewerCount > 0 && current.title.hasSnapshot {
+	if pending.failure != nil {
+		t.damages = slices.DeleteFunc(t.damages, func(listed damage) bool { return listed.key == current.title.Key(current.id, index) })
+	}
+	if pending.viewerCount > 0 && current.title.hasSnapshot && !current.isPass() {
 		if pending.isOverdue(t.now) && len(pending.leases) > 0 {
 			t.planner.recordLateSegment(pending.leases[0], index)
 		}
@@ -260,7 +266,8 @@ func (t *leaseTable) markReady(current *track, index uint32) {
 		}
 	}
 	for _, held := range pending.leases {
-		if (len(pending.leases) > 1 || !held.Part.IsWhole()) && held.nextIndex <= index {
+		if (len(pending.leases) > 1 || !held.Part.IsWhole() || current.id.Kind() == segment.KindMetadata) &&
+			held.nextIndex <= index {
 			t.truncateLease(held, index)
 		}
 		t.removeIfComplete(held)

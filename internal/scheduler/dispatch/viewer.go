@@ -57,11 +57,13 @@ type viewer struct {
 	// isSilent means that the demand is not charged. silenceNode is in Dispatcher.silenceChecks.
 	isSilent    bool
 	silenceNode timeheap.Node[*viewer]
+	// jobNode is in workQueue.jobs.
+	jobNode timeheap.Node[*viewer]
 }
 
 func newViewer(gateway GatewayID) *viewer {
 	created := &viewer{gateway: gateway, statedAt: minTime, startedAt: minTime, firstClaimAt: minTime}
-	created.silenceNode.Value = created
+	created.silenceNode.Value, created.jobNode.Value = created, created
 	return created
 }
 
@@ -168,6 +170,7 @@ func (d *Dispatcher) attachViewer(current *viewer) {
 func (d *Dispatcher) detachViewer(current *viewer) {
 	d.removeMustReferences(current, current.Windows)
 	current.Windows = nil
+	current.jobNode.Remove()
 	d.leases.cancelAbandonedLeases(current)
 	for _, removed := range current.cursors {
 		removed.node.Remove()
@@ -199,7 +202,7 @@ func (v *viewer) addMustReferences(earliestEntry time.Duration) {
 func (d *Dispatcher) removeMustReferences(v *viewer, windows []demand.Window) {
 	for current, index := range v.iterateMustSegments(windows) {
 		if pending := current.pending[index]; pending != nil {
-			if pending.viewerCount--; pending.viewerCount == 0 && pending.isOverdue(d.now) {
+			if pending.viewerCount--; pending.viewerCount == 0 && pending.isOverdue(d.now) && !current.isPass() {
 				d.statistics.getCurrentBucket().mustWaits.Add(d.now - pending.enteredAt)
 			}
 			current.deleteIfUnused(index, pending)
@@ -223,7 +226,11 @@ func (d *Dispatcher) enqueueViewer(current *viewer) {
 		d.queue.updateCursor(queued)
 		d.queue.expediteIfInputBound(queued)
 	}
-	d.queue.background.addViewer(current, d.now)
+	if current.IsJob {
+		d.queue.jobs.Set(&current.jobNode, current.title.subscribedAt)
+	} else {
+		d.queue.background.addViewer(current, d.now)
+	}
 }
 
 func (d *Dispatcher) applySessionState(current *viewer) {

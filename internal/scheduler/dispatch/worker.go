@@ -26,7 +26,7 @@ type workerPool struct {
 	targets timeheap.Heap[*worker]
 	// quarantined lists the workers that get no claims because of their faults.
 	quarantined []*worker
-	// inputBoundOffset is the index in targets of the last worker that was considered for an input-bound claim.
+	// inputBoundOffset is the index in targets of the last result of takeNextWorker.
 	inputBoundOffset int
 	// unflushed lists the workers that have an unsent assignment.
 	unflushed []*worker
@@ -37,6 +37,8 @@ type worker struct {
 	claim.Registration
 	id     WorkerID
 	leases []*lease
+	// scans lists those that have the demands of the last report.
+	scans []*scan
 	// checkedOffset is the index in leases of the last one that was checked for being overdue.
 	checkedOffset int
 	// slots is the worker's last reported state, with unreportedPushes applied. It is empty while the worker is silent.
@@ -89,6 +91,10 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	sender.remuxShare, sender.inputBoundCount, sender.sourceStall = report.RemuxShare, report.InputBoundCount, report.SourceStall
 	d.pool.rankWorker(sender)
 	d.queue.background.schedulerCount = max(report.BackgroundSchedulerCount, 1)
+	for _, held := range sender.leases {
+		held.setHeld(now, slices.Contains(report.HeldClaims, held.ID))
+	}
+	d.scans.setDemands(sender, report.ScanDemands)
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)
 	}
@@ -125,6 +131,7 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 	if removed == nil {
 		return
 	}
+	d.scans.setDemands(removed, nil)
 	for len(removed.leases) > 0 {
 		held := removed.leases[0]
 		if held.markInterrupted(); !held.Part.IsWhole() {
@@ -138,6 +145,15 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 	removed.slots, removed.hasUnsentAssignment = nil, false
 	removed.node.Remove()
 	delete(d.pool.workers, id)
+}
+
+func (w *worker) countLeases(isCounted func(*lease) bool) (count int) {
+	for _, held := range w.leases {
+		if isCounted(held) {
+			count++
+		}
+	}
+	return count
 }
 
 // rankWorker orders workers by the slack of their least urgent slot. Among those

@@ -67,10 +67,25 @@ func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
 	return merged, nil
 }
 
-func (r *Router) inspectOwner(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
+// ReportDamage lists a title, whose copied segment has failed with cause, in the status of its scheduler.
+func (r *Router) ReportDamage(ctx context.Context, title segment.TitleRef, cause error) {
+	if owner := r.findOwner(title.TitleHash); owner != nil {
+		ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+		defer cancel()
+		encoded, _ := json.Marshal(schedulerpb.DamageReport{TitleID: title.ID, Detail: cause.Error()}) // It has only strings.
+		// The next failure is reported again.
+		_, _ = schedulerpb.NewInspectionServiceClient(owner.connection).ReportDamage(ctx, &schedulerpb.Document{Json: encoded})
+	}
+}
+
+func (r *Router) findOwner(titleHash uint64) *scheduler {
 	r.mutex.Lock()
-	owner := r.findOwnerLocked(key.Title.TitleHash)
-	r.mutex.Unlock()
+	defer r.mutex.Unlock()
+	return r.findOwnerLocked(titleHash)
+}
+
+func (r *Router) inspectOwner(ctx context.Context, method inspectionMethod, key segment.Key, document any) error {
+	owner := r.findOwner(key.Title.TitleHash)
 	if owner == nil {
 		return problem.Errorf(problem.Busy, "no scheduler is reachable")
 	}
@@ -99,6 +114,7 @@ func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 		merged.EncodeTime.Total += part.Status.EncodeTime.Total
 		merged.EncodeTime.Wasted += part.Status.EncodeTime.Wasted
 		merged.Faults = append(merged.Faults, part.Status.Faults...)
+		merged.DamagedTitles = append(merged.DamagedTitles, part.Status.DamagedTitles...)
 		merged.OverdueCount += part.Status.OverdueCount
 		merged.WaitingSessionCount += part.Status.WaitingSessionCount
 		merged.AdmissionLimit = max(merged.AdmissionLimit, part.Status.AdmissionLimit)
@@ -108,6 +124,7 @@ func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 	}
 	merged.HotTitles, merged.MustWait = mergeViewers(parts)
 	addDeferredSessions(&merged, mergeAudiences(parts))
+	merged.DamagedTitles = mergeDamagedTitles(merged.DamagedTitles)
 	slices.Sort(merged.BusyTiers)
 	merged.BusyTiers = slices.Compact(merged.BusyTiers)
 	merged.Nodes = mergeNodes(merged.Nodes)
@@ -119,6 +136,16 @@ func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 		}
 	}
 	return merged
+}
+
+// mergeDamagedTitles keeps the latest entry of each title, which has two after a failover.
+func mergeDamagedTitles(titles []client.DamagedTitle) []client.DamagedTitle {
+	slices.SortFunc(titles, func(left, right client.DamagedTitle) int { return cmp.Compare(left.AgeSeconds, right.AgeSeconds) })
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(titles, func(title client.DamagedTitle) (isDuplicate bool) {
+		isDuplicate, isListed[title.ID] = isListed[title.ID], true
+		return isDuplicate
+	})
 }
 
 // mergeNodes sorts nodes and keeps one entry for each: a healthy one if any scheduler

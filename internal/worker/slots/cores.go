@@ -37,7 +37,7 @@ func (m *Manager) applyJobStates() {
 func (m *Manager) shareBlockedCores() {
 	idleCount := 0
 	for _, held := range m.running {
-		if held.isBlocked {
+		if held.isBlocked || held.isHeld {
 			idleCount++
 		}
 	}

@@ -33,7 +33,12 @@ type job struct {
 	isSuspended bool
 	// isBlocked means that the job waits for input, which continues while it is suspended.
 	isBlocked bool
+	// isHeld means that its output waits for a scan.
+	isHeld bool
 }
+
+// isPass reports whether the job is an index pass. It keeps its slack and its progress for as long as it is preempted.
+func (j *job) isPass() bool { return j.Track == segment.TrackIndexRecord }
 
 func (j *job) isStarted() bool { return j.threadCount > 0 }
 
@@ -49,7 +54,8 @@ func (j *job) chargeTime(elapsed time.Duration) {
 	// A longer gap between ticks means that the process was paused.
 	active := min(elapsed, 10*claim.TickInterval)
 	switch {
-	case j.isSuspended:
+	case j.isSuspended && j.isPass():
+	case j.isSuspended || j.isHeld:
 		j.Slack -= elapsed
 	case j.isBlocked:
 		j.readTime += active
@@ -80,19 +86,32 @@ func (j *job) buildOutcome(kind claim.OutcomeKind) claim.Outcome {
 
 func compareSlack(left, right *job) int { return cmp.Compare(left.Slack, right.Slack) }
 
+// compareReleaseRank ranks a pass that has started lowest, because it has the most progress to lose.
+func compareReleaseRank(left, right *job) int {
+	getRank := func(ranked *job) time.Duration {
+		if ranked.isPass() && ranked.isStarted() {
+			return claim.ReservedSlack - ranked.busyTime - ranked.readTime
+		}
+		return ranked.Slack
+	}
+	return cmp.Compare(getRank(left), getRank(right))
+}
+
 func deleteJob(jobs []*job, deleted *job) []*job {
 	return slices.DeleteFunc(jobs, func(held *job) bool { return held == deleted })
 }
 
 func (m *Manager) listJobs() []*job {
-	return slices.Concat(m.running, m.waiting, m.inputBound, m.stalled, m.deferred)
+	return slices.Concat(m.running, m.waiting, m.inputBound, m.stalled, m.deferred, m.held)
 }
 
 // listActiveJobs returns the jobs that run, with or without a slot.
-func (m *Manager) listActiveJobs() []*job { return slices.Concat(m.running, m.inputBound, m.stalled) }
+func (m *Manager) listActiveJobs() []*job {
+	return slices.Concat(m.running, m.inputBound, m.stalled, m.held)
+}
 
-func (m *Manager) getJobLists() [5][]*job {
-	return [...][]*job{m.running, m.waiting, m.inputBound, m.stalled, m.deferred}
+func (m *Manager) getJobLists() [6][]*job {
+	return [...][]*job{m.running, m.waiting, m.inputBound, m.stalled, m.deferred, m.held}
 }
 
 func (m *Manager) findJob(id claim.ID) *job {
@@ -156,7 +175,7 @@ func (m *Manager) releaseWaitingJobs() {
 		}
 	}
 	for len(m.waiting) > m.config.SlotCount*m.computeBatchLength(claim.ReservedSlack)+1 {
-		m.releaseJob(slices.MaxFunc(m.waiting, compareSlack))
+		m.releaseJob(slices.MaxFunc(m.waiting, compareReleaseRank))
 	}
 }
 
@@ -165,6 +184,8 @@ func (m *Manager) canWait(held *job, slotWait time.Duration) bool {
 	switch {
 	case !held.isStarted():
 		return slotWait <= shortCost && m.now-held.receivedAt <= 2*shortCost && (held.isRequested || held.Slack >= slotWait)
+	case held.isPass():
+		return true
 	case held.Slack > claim.MaxForegroundSlack:
 		return claim.BackgroundSlack-held.Slack < maxBackgroundWait
 	default:
@@ -202,6 +223,6 @@ func (m *Manager) removeJob(held *job) {
 	if !held.isShort() && slices.Contains(m.running, held) {
 		m.pollSchedulers()
 	}
-	m.running, m.waiting = deleteJob(m.running, held), deleteJob(m.waiting, held)
+	m.running, m.waiting, m.held = deleteJob(m.running, held), deleteJob(m.waiting, held), deleteJob(m.held, held)
 	m.inputBound, m.stalled, m.deferred = deleteJob(m.inputBound, held), deleteJob(m.stalled, held), deleteJob(m.deferred, held)
 }

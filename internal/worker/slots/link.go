@@ -25,6 +25,8 @@ type link struct {
 	scheduler   int
 	isConnected bool
 	hasAnswered bool
+	// nameHash is the last claim.Assignment.NameHash.
+	nameHash uint64
 
 	// queueSlack is the last reported slack of the scheduler's most urgent work. It runs out at queueStartAt.
 	queueSlack    time.Duration
@@ -60,7 +62,7 @@ func (l *link) recordAssignment(now time.Duration, assignment claim.Assignment) 
 	l.hasAnswered, l.isPolled, l.silentTicks = true, false, 0
 	l.queueStartAt, l.hasWork = now+assignment.QueueSlack, assignment.QueueSlack != claim.IdleSlack
 	l.queueSlack = assignment.QueueSlack
-	l.hasBackground = assignment.HasBackground
+	l.hasBackground, l.nameHash = assignment.HasBackground, assignment.NameHash
 	if assignment.IsAnswer {
 		l.unanswered = slices.Delete(l.unanswered, 0, min(len(l.unanswered), 1))
 		return
@@ -197,7 +199,9 @@ func (m *Manager) sendReports() {
 			schedulerLink.unanswered = append(schedulerLink.unanswered, report.RequestCount)
 		}
 		report.Slots, report.InputBoundCount = slices.Clone(slots), len(m.inputBound)
-		report.StalledClaims = m.listStalledClaims(schedulerLink)
+		report.StalledClaims = listClaims(schedulerLink, (*job).isStalled, m.running, m.stalled)
+		report.HeldClaims = listClaims(schedulerLink, func(listed *job) bool { return listed.isHeld }, m.running, m.waiting, m.held)
+		report.ScanDemands = m.listScanDemands(schedulerLink)
 		m.relaySchedulerStates(report)
 		m.effects.SendReport(schedulerLink.scheduler, *report)
 		schedulerLink.reportedSlots = append(schedulerLink.reportedSlots[:0], slots...)

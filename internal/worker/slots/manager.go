@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// encodeTimeout bounds the slot time of one segment. probeTimeout lets a full probe or a review read 40 GB at 12 MB/s.
+	// encodeTimeout bounds the slot time of one segment. probeTimeout lets a probe, a scan or an index pass read 40 GB at 12 MB/s.
 	encodeTimeout, probeTimeout = 5 * time.Minute, time.Hour
 	// maxPublishTicks is the time by which a publish is overdue when the worker stops
 	// taking claims. It is longer than an election in the store.
@@ -75,6 +75,9 @@ type Manager struct {
 	// stalled holds the jobs that have freed their slots while they wait for input, and
 	// deferred those that do not start because their title has too many of them.
 	stalled, deferred []*job
+	// held holds the jobs that have freed their slots while their output waits for a scan.
+	held        []*job
+	scanDemands []scanDemand
 	// evictionTimes holds the time at which each title lost a stalled job to another title, for evictionMemoryTime.
 	evictionTimes map[segment.TitleRef]time.Duration
 	// publishes lists the unfinished publishes, oldest first.
@@ -159,7 +162,9 @@ func (m *Manager) ApplyAssignment(now time.Duration, scheduler int, assignment c
 		added := &job{
 			Claim: received, link: sender, nextIndex: received.Segments.Start, receivedAt: now, isRequested: assignment.IsAnswer,
 		}
-		if received.IsInputBound && m.isTakingClaims() && len(m.inputBound) < inputBoundJobsPerSlot*m.config.SlotCount {
+		// A scan never waits for a slot, because the jobs in all of them can be waiting for it.
+		if received.IsInputBound && m.isTakingClaims() &&
+			(received.Track.IsScan() || len(m.inputBound) < inputBoundJobsPerSlot*m.config.SlotCount) {
 			m.inputBound = append(m.inputBound, added)
 			m.setSuspended(added, false)
 			m.scheduleReports()
@@ -296,7 +301,7 @@ func (m *Manager) Tick(now time.Duration) {
 	}
 	for _, held := range m.listActiveJobs() {
 		timeout := encodeTimeout
-		if held.Track == segment.TrackManifest {
+		if held.Track.Kind() == segment.KindMetadata {
 			timeout = probeTimeout
 		}
 		if held.busyTime+held.readTime > timeout {
@@ -331,6 +336,15 @@ func (m *Manager) Drain(now time.Duration) {
 // IsIdle reports whether the worker has no job, no unfinished publish and no part in transfer.
 func (m *Manager) IsIdle() bool {
 	return len(m.listJobs())+len(m.publishes)+len(m.joins) == 0 && m.now >= m.sendsPartUntil
+}
+
+// GetBusyTime returns the time for which a job has had a core for its current segment.
+func (m *Manager) GetBusyTime(now time.Duration, id claim.ID) time.Duration {
+	m.advanceTime(now)
+	if held := m.findJob(id); held != nil {
+		return held.busyTime
+	}
+	return 0
 }
 
 // CountBusySlots returns the number of slots that hold a job.

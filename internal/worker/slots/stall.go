@@ -23,9 +23,9 @@ const (
 	maxDeferralTime = time.Second
 )
 
-// isStalled excludes a probe that can be preempted: it could lose hours of progress while it waits for a slot again.
+// isStalled excludes a probe or an index pass that can be preempted: it could lose hours of progress while it waits for a slot again.
 func (j *job) isStalled() bool {
-	return j.isBlocked && j.readTime >= max(stallTime, j.busyTime) && (j.Track != segment.TrackManifest || j.Slack < 0)
+	return j.isBlocked && j.readTime >= max(stallTime, j.busyTime) && (j.Track.Kind() != segment.KindMetadata || j.Slack < 0)
 }
 
 // mayReadWholeSource is true for a review, and for the probe after a superseded version.
@@ -33,10 +33,11 @@ func (j *job) mayReadWholeSource() bool {
 	return j.Track == segment.TrackManifest && (j.nextIndex > 0 || !j.Title.Generation.IsFirst())
 }
 
-func (m *Manager) listStalledClaims(owner *link) (ids []claim.ID) {
-	for _, jobs := range [...][]*job{m.running, m.stalled} {
+// listClaims returns the IDs of the jobs of owner that isListed selects.
+func listClaims(owner *link, isListed func(*job) bool, lists ...[]*job) (ids []claim.ID) {
+	for _, jobs := range lists {
 		for _, held := range jobs {
-			if held.link == owner && held.isStalled() {
+			if held.link == owner && isListed(held) {
 				ids = append(ids, held.ID)
 			}
 		}
@@ -44,18 +45,20 @@ func (m *Manager) listStalledClaims(owner *link) (ids []claim.ID) {
 	return ids
 }
 
-// updateStalledJobs moves jobs between their slots and m.stalled.
+// updateStalledJobs moves jobs between their slots and m.stalled, and returns slots to m.held.
 func (m *Manager) updateStalledJobs() {
 	maps.DeleteFunc(m.evictionTimes, func(_ segment.TitleRef, evictedAt time.Duration) bool {
 		return m.now-evictedAt >= evictionMemoryTime
 	})
-	for _, held := range slices.Clone(m.stalled) {
-		switch {
-		case held.isBlocked:
-		case len(m.running) < m.config.SlotCount:
-			m.stalled, m.running = deleteJob(m.stalled, held), append(m.running, held)
-		case held.Slack >= 0: // Late work is never suspended.
-			m.stalled, m.waiting = deleteJob(m.stalled, held), append(m.waiting, held)
+	for _, slotless := range [...]*[]*job{&m.stalled, &m.held} {
+		for _, held := range slices.Clone(*slotless) {
+			switch {
+			case held.isBlocked || held.isHeld:
+			case len(m.running) < m.config.SlotCount:
+				*slotless, m.running = deleteJob(*slotless, held), append(m.running, held)
+			case held.Slack >= 0: // Late work is never suspended.
+				*slotless, m.waiting = deleteJob(*slotless, held), append(m.waiting, held)
+			}
 		}
 	}
 	for _, held := range slices.Clone(m.running) {

@@ -1,0 +1,87 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/dispatch"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+func newWarmDemand(titleID string) demand.Demand {
+	stated := newDemand(titleID, 0, 0)
+	stated.Windows, stated.IsJob = []demand.Window{{Tier: demand.Background, Range: segment.Range{End: segmentCount}}}, true
+	return stated
+}
+
+func TestJobsIgnoreTheByteBudgetButNotTheStore(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{BackgroundBytesPerSecond: 1})
+	h.stateDemand(1, newWarmDemand("a"))
+	h.advanceTime(time.Second, nil)
+	h.stateDemand(2, demand.BuildIndexDemand(newTitle("b"), 0, demand.Background))
+	h.SetStoreBackpressure(demand.Backpressure{IsBusy: [demand.TierCount]bool{demand.Background: true}})
+	require.Empty(t, h.requestClaims(100))
+	h.SetStoreBackpressure(demand.Backpressure{})
+	claims := h.requestClaims(100)
+	require.Equal(t, segmentCount+1, countSegments(claims))
+	require.Equal(t, segment.TrackIndexRecord, claims[len(claims)-1].Track, "the older demand is first")
+	for _, granted := range claims {
+		require.Equal(t, claim.BackgroundSlack, granted.Slack)
+	}
+}
+
+func TestJobsTakeOnlyIdleSlots(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(1, time.Minute, claim.BackgroundSlack)
+	require.Empty(t, h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background)))
+	requireClaims(t, "a:0", h.reportSlots(1, time.Minute, claim.IdleSlack))
+}
+
+func TestAnIndexPassForAViewerIsPreemptibleAndNeverLateOrHedged(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(1, claim.IdleSlack)
+	pass := requireClaims(t, "a:0", h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Must)))[0]
+	require.True(t, claim.CanPreempt(-time.Millisecond, time.Second, pass.Slack))
+	require.False(t, pass.IsInputBound)
+	require.Empty(t, h.advanceTime(time.Minute, func() []claim.Claim {
+		return append(h.reportSlots(1, pass.Slack), h.reportSlots(2, claim.IdleSlack)...)
+	}))
+	status, _ := h.BuildStatus(func() {})
+	require.Zero(t, status.OverdueCount)
+	h.WithdrawDemand(h.now, gatewayID, 1)
+	require.Empty(t, h.stateDemand(2, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background)))
+	require.Empty(t, h.truncations, "the job continues the viewer's pass")
+	h.completeClaim(pass, time.Minute)
+	require.Zero(t, h.GetCounters().LateMustCount)
+}
+
+func TestAJobLearnsItsFailuresAndTheStatusNamesTheTitle(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(1, claim.IdleSlack)
+	h.failClaim(h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background))[0])
+	require.Equal(t, []error{errDamaged}, h.failures)
+	h.RecordDamage(h.now, "b", errDamaged)
+	status, _ := h.BuildStatus(func() {})
+	require.Len(t, status.DamagedTitles, 2)
+	require.Equal(t, "source_damaged in title b: no frames", status.Faults[0].Detail)
+	require.Equal(t, "source_damaged in title a: no frames", status.Faults[1].Detail)
+}
+
+func TestDamageLaterInARunIsNoFaultOfItsWorker(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	for _, id := range []string{"a", "b", "c"} {
+		h.reportSlots(1, claim.IdleSlack)
+		run := h.stateDemand(1, newWarmDemand(id))[0]
+		require.Greater(t, run.Segments.Len(), 1)
+		h.reportSlots(2, -time.Minute)
+		h.reportOutcome(run, claim.Outcome{Kind: claim.Failed, Err: errDamaged})
+		h.completeClaim(requireClaims(t, id+":0", h.sendReport(2, claim.Report{RequestCount: 1}))[0], time.Second)
+		h.WithdrawDemand(h.now, gatewayID, 1)
+	}
+	h.reportSlots(1, claim.IdleSlack)
+	require.True(t, h.IsWorkerHealthy(1))
+}
