@@ -24,6 +24,6 @@ It also remains for a pending change of the members, and for a recovering node o
 and at 200 commits/s with round trips and syncs of 3 ms, the median rose from 13 to 23 ms. The saturation tests pass unchanged.
 
 **Tests.** `TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash` and `TestMajorityServesTheEntriesOfALeaderThatOutlivedIt` in the simulation,
-which fail without their fixes. `TestMajorityOfAnEarlierReleaseServesTheNewestEntries` is an expected failure.
+which fail without their fixes. The expected failure needed nodes of an earlier release, and was [deleted with them](../structure-first-step.md).
 `TestFollowersServeTheNewestCommitsOfALeaderThatOutlivedThem` in e2e kills real nodes under load, and failed in 4 of 6 runs on 938a512.
 `TestMajorityServesItsNewestCommitsAfterAQuorumLoss` kills idle nodes, and passes without the fix too.
