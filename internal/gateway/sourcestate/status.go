@@ -37,8 +37,10 @@ type Status struct {
 	wasPresent bool
 }
 
+// HasTitle reports whether s names a version of the title.
 func (s Status) HasTitle() bool { return s.Title.ID != "" }
 
+// IsNewerThanMarkers reports whether the markers in the store may be older than s.
 func (s Status) IsNewerThanMarkers() bool {
 	return s.isUnrecorded != nil && s.isUnrecorded.Load()
 }
@@ -117,6 +119,7 @@ func (t *Tracker) InvalidateRevision(id string) {
 	t.sidecars.updateLatest(id, func(sidecars *Observation[sidecarStatus]) { sidecars.observedAt = time.Time{} })
 }
 
+// LookUpStatus returns the latest status of title id. It waits briefly for the source if that has expired or lacks the title.
 func (t *Tracker) LookUpStatus(ctx context.Context, id string) *Observation[Status] {
 	status := t.statuses.getLatest(id)
 	switch age := time.Since(status.observedAt); {

@@ -106,6 +106,7 @@ type Config struct {
 	Store   provenance.Store
 }
 
+// DecodeTitleID is segment.DecodeTitleID, but fails with problem.TitleNotFound.
 func DecodeTitleID(id string) (string, error) {
 	name, err := segment.DecodeTitleID(id)
 	if err != nil {

@@ -26,7 +26,7 @@ var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3":
 
 // RepairAudio returns the frames of a time range of audio whose timestamps jitter, or whose AAC frames have other
 // channels than its configuration. ffmpeg would drop those frames. The result is nil for any other time range.
-func (r *Reader) RepairAudio(ctx context.Context, timeRange media.TimeRange) (*audioRepair, error) {
+func (r *Reader) RepairAudio(ctx context.Context, timeRange media.TimeRange) (*AudioRepair, error) {
 	index, streams := r.Data.GetIndex(), r.Data.Description.Audio
 	ordinal := slices.IndexFunc(streams, func(audio *media.Audio) bool { return &audio.Stream == timeRange.Stream })
 	if ordinal < 0 || fixedFrameCodecs[timeRange.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 ||
@@ -38,7 +38,7 @@ func (r *Reader) RepairAudio(ctx context.Context, timeRange media.TimeRange) (*a
 		return nil, IgnoreUnsupported(err)
 	}
 	audio, timescale := streams[ordinal], container.Timescale(streams[ordinal].SampleRate)
-	repair := audioRepair{audio: audio, record: record}
+	repair := AudioRepair{audio: audio, record: record}
 	findFrame := func(ticks int64) int64 {
 		return int64(math.Floor(float64(ticks-audio.FramePhase) / float64(audio.FrameStep)))
 	}
@@ -56,6 +56,7 @@ func (r *Reader) RepairAudio(ctx context.Context, timeRange media.TimeRange) (*a
 	return &repair, nil
 }
 
+// IgnoreUnsupported returns err, or nil if that is container.ErrUnsupported.
 func IgnoreUnsupported(err error) error {
 	if errors.Is(err, container.ErrUnsupported) {
 		return nil
@@ -63,8 +64,8 @@ func IgnoreUnsupported(err error) error {
 	return err
 }
 
-// audioRepair holds the frames of one time range.
-type audioRepair struct {
+// AudioRepair holds the frames of one time range.
+type AudioRepair struct {
 	audio  *media.Audio
 	record []byte
 	Frames []audioframes.Frame
@@ -73,7 +74,7 @@ type audioRepair struct {
 }
 
 // findChannels sets r.channels. It decodes frames that all look as declared only if hasDecoderFailed.
-func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner, hasDecoderFailed bool) error {
+func (r *AudioRepair) findChannels(ctx context.Context, runner *process.Runner, hasDecoderFailed bool) error {
 	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(r.record))
 	isLowComplexity := err == nil && configuration.ObjectType == aac.AAClc &&
 		int64(configuration.SamplingFrequency) == r.audio.SampleRate
@@ -103,7 +104,7 @@ func (r *audioRepair) findChannels(ctx context.Context, runner *process.Runner, 
 }
 
 // buildInput gives each frame an ADTS header if r.channels is set.
-func (r *audioRepair) buildInput() (input.Input, *container.Excerpt) {
+func (r *AudioRepair) buildInput() (input.Input, *container.Excerpt) {
 	var packets []byte
 	samples, timescale := make([]container.Sample, len(r.Frames)), container.Timescale(r.audio.SampleRate)
 	for index, frame := range r.Frames {

@@ -13,13 +13,16 @@ type DistantCaptions struct {
 	Modes []CaptionMode `json:",omitempty"`
 }
 
+// CaptionSpan is a range of timestamps.
 type CaptionSpan struct{ Start, End time.Duration }
 
+// CaptionMode is a CEA-608 command that selects a mode at the timestamp Start.
 type CaptionMode struct {
 	Start   time.Duration
 	Command uint16
 }
 
+// IsEmpty reports whether d has neither spans nor modes.
 func (d DistantCaptions) IsEmpty() bool { return d.Spans == nil && d.Modes == nil }
 
 // FindMode returns the latest of Modes up to instant, or 0.
