@@ -14,11 +14,3 @@ type Auditor interface {
 	// AuditPackets is like Audit, but reads every video packet.
 	AuditPackets(ctx context.Context, job Job, reportProgress func(auditedUntil time.Duration) error) error
 }
-
-// AuditControl gives a job access to an audit of its title version.
-type AuditControl interface {
-	// StartAudit has the title audited in the background, unless that has happened. It does not block.
-	StartAudit()
-	// WaitForAudit returns nil once an audit has covered the media time instant, and otherwise the error of that audit.
-	WaitForAudit(ctx context.Context, instant time.Duration) error
-}

@@ -44,8 +44,6 @@ type Probe struct {
 	HasStaleSidecars bool
 	// IsIncomplete means that the probe has met a missing or damaged chunk.
 	IsIncomplete bool
-	// NeedsAudit asks for a call of Auditor.Audit in the background.
-	NeedsAudit bool
 }
 
 // LoadIndexPage is Job.LoadIndexPage for a probe that is not published.
@@ -75,8 +73,8 @@ type Job struct {
 	Threads int
 	// Suspension stops the job's use of CPU while more urgent work has its slot.
 	Suspension *Suspension
-	// Audit and PacketAudit control Auditor.Audit and Auditor.AuditPackets. They are nil if the output of the job is not stored.
-	Audit, PacketAudit AuditControl
+	// Scans is nil if the output of the job is not stored. Such a job waits for no scan.
+	Scans ScanControl
 }
 
 // Advance removes the first part from the job, or else its first segment.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
@@ -21,28 +20,8 @@ import (
 // isCheckDue spaces the checks of a growing list geometrically, because each one examines all of it.
 func isCheckDue(count, checkedCount int) bool { return count > checkedCount+checkedCount/8 }
 
-// needsBackgroundAudit is false for a transport stream, which is audited once a job reads a keyframe without sets.
-func needsBackgroundAudit(d *reader.TitleData) bool {
-	if d.Passages != nil {
-		return slices.ContainsFunc(d.Passages, func(current reader.Passage) bool { return needsBackgroundAudit(&current.Data) })
-	}
-	video := d.Description.Video
-	return video != nil && video.AwaitsAudit && d.Description.Format != media.FormatMPEGTS || awaitsLongCues(d)
-}
-
-// startAudit lets a job restart the audit of a worker that has died.
-func startAudit(d *reader.TitleData, job encoder.Job) {
-	if job.Audit != nil && needsBackgroundAudit(d) {
-		job.Audit.StartAudit()
-	}
-}
-
-// requestAudit follows a search that has ended on an assumption, which an audit checks.
-func (r *titleReader) requestAudit() {
-	if r.audit != nil {
-		r.audit.StartAudit()
-	}
-}
+// needsPacketAudit reports whether a keyframe of video can inherit parameter sets that the probe has not read.
+func needsPacketAudit(video *media.Video) bool { return video != nil && !video.HasAllInheritedSets }
 
 // ignoreProgress is the reportProgress of a scan within a probe.
 func ignoreProgress() error { return nil }
@@ -95,7 +74,7 @@ func (e *Encoder) auditSearchLimits(
 	if data.MP4 == nil && data.Matroska == nil {
 		return nil
 	}
-	reader := newTitleReader(ctx, job, data, e.logger)
+	reader := newTitleReader(ctx, job, data, nil, e.logger)
 	if err := reader.auditDisplacedAudio(reportProgress); err != nil {
 		return err
 	}
@@ -121,7 +100,7 @@ func (e *Encoder) auditPassage(
 	if description.Video == nil || !description.Video.AwaitsAudit {
 		return nil
 	}
-	reader := newTitleReader(ctx, job, data, e.logger)
+	reader := newTitleReader(ctx, job, data, nil, e.logger)
 	if search := reader.newParameterSearch(container.NewReader(reader.Source)); search != nil {
 		pages, err := reader.loadExtentPages()
 		if err != nil {

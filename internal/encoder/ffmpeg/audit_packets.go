@@ -40,7 +40,7 @@ func (e *Encoder) auditPassagePackets(
 	if video == nil || video.HasAllInheritedSets || video.Codec != "hevc" && !needsPacketAudit(video) {
 		return nil
 	}
-	reader := newTitleReader(ctx, job, data, e.logger)
+	reader := newTitleReader(ctx, job, data, nil, e.logger)
 	search := reader.newParameterSearch(container.NewReader(reader.Source))
 	if search == nil {
 		return nil

@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -14,7 +15,6 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -24,9 +24,9 @@ const (
 	captionMargin = 32 * time.Second
 	// captionContextPairCount is the number of byte pairs, other than padding, in three captions of four full rows.
 	captionContextPairCount = 256
-	// Beyond captionMargin, samples are read while either limit holds, because a track can be padding throughout.
-	maxCaptionContextSamples, maxCaptionContextBytes = 64, 64 << 20
-	maxCaptionBytes                                  = 4 << 20
+	// A track can be padding throughout, so a search ends after captionMargin, maxCaptionContextSamples and the read budget.
+	maxCaptionContextSamples = 64
+	maxCaptionBytes          = 4 << 20
 	// captionHeaderBytes is the size of the atom header before the pairs of a sample.
 	captionHeaderBytes = 8
 )
@@ -100,18 +100,19 @@ func (r *titleReader) listCaptionSamples(stream *media.Stream) (*container.Excer
 
 // exceedsCaptionSearch reports whether a search that starts at one of two indexes of samples ends before the other.
 func exceedsCaptionSearch(samples []container.Sample, earlier, later int) bool {
-	return later-earlier >= maxCaptionContextSamples && samples[later].Offset-samples[earlier].Offset > maxCaptionContextBytes
+	return later-earlier >= maxCaptionContextSamples && samples[later].Offset-samples[earlier].Offset > container.ReadBudgetBytes
 }
 
 // searchCaptionPairs calls isComplete with the pairs of each sample of track from index first on, other than padding, until
 // that returns true. direction is -1 for earlier samples and reversed pairs, and 1 for later ones.
 func (r *titleReader) searchCaptionPairs(
-	track *container.Excerpt, first, direction int, isComplete func(instant time.Duration, pairs []uint16) bool,
+	track *container.Excerpt, first, direction int, isLimited bool,
+	isComplete func(instant time.Duration, pairs []uint16) bool,
 ) (hasReachedLimit bool, _ error) {
 	samples, reader := track.Samples, container.NewReader(r.Source)
 	for index := first; index >= 0 && index < len(samples); index += direction {
-		if exceedsCaptionSearch(samples, min(first, index), max(first, index)) {
-			r.requestAudit()
+		if isLimited && exceedsCaptionSearch(samples, min(first, index), max(first, index)) &&
+			track.Timescale.ConvertToDuration(samples[index].PTS-samples[first].PTS).Abs() > captionMargin {
 			return true, nil
 		}
 		reader.PlanReads(samples[index])
@@ -143,15 +144,36 @@ func (r *titleReader) findCaptionContextBound(
 ) (time.Duration, error) {
 	first, margin := findSampleAfter(track, instant)+min(direction, 0), captionMargin
 	var pairs []uint16
-	_, err := r.searchCaptionPairs(track, first, direction, func(sampleTime time.Duration, found []uint16) bool {
+	addPairs := func(sampleTime time.Duration, found []uint16) bool {
 		pairs, margin = append(pairs, found...), max(margin, (sampleTime-instant).Abs()+time.Second)
 		return isCaptionContextComplete(pairs, direction)
-	})
+	}
+	hasReachedLimit, err := r.searchCaptionPairs(track, first, direction, true, addPairs)
+	if hasReachedLimit && direction < 0 {
+		r.assumeSearchIsComplete("the captions", instant-r.Data.Description.Origin)
+	} else if hasReachedLimit && r.mayShowCaption(track, instant) {
+		r.assumeSearchIsComplete("the end of a caption", math.MaxInt64)
+	}
 	return instant + time.Duration(direction)*margin, err
 }
 
-// findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits of a search, or
-// beyond a missing chunk, it returns the latest one in distant, or else the first one of track.
+// mayShowCaption is false if the last pair up to instant that changes the display erases it.
+func (r *titleReader) mayShowCaption(track *container.Excerpt, instant time.Duration) bool {
+	var last uint16
+	findChange := func(_ time.Duration, pairs []uint16) bool {
+		if index := slices.IndexFunc(pairs, func(pair uint16) bool {
+			return pair == eraseDisplayedMemory || pair == endOfCaption || pair >= minTextPair
+		}); index >= 0 {
+			last = pairs[index]
+		}
+		return last != 0
+	}
+	hasReachedLimit, err := r.searchCaptionPairs(track, findSampleAfter(track, instant)-1, -1, true, findChange)
+	return hasReachedLimit || err != nil || last != 0 && last != eraseDisplayedMemory
+}
+
+// findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits
+// of a search, it returns the latest one in distant, or else the first one of track.
 func (r *titleReader) findCaptionMode(
 	track *container.Excerpt, distant reader.DistantCaptions, instant time.Duration,
 ) (mode uint16, _ error) {
@@ -163,12 +185,13 @@ func (r *titleReader) findCaptionMode(
 	}
 	earlier := *track
 	earlier.Samples = track.Samples[:findSampleAfter(track, instant)]
-	hasReachedLimit, err := r.searchCaptionPairs(&earlier, len(earlier.Samples)-1, -1, hasMode)
-	if hasReachedLimit || problem.GetCode(err) == problem.SourceDamaged {
+	hasReachedLimit, err := r.searchCaptionPairs(&earlier, len(earlier.Samples)-1, -1, true, hasMode)
+	if hasReachedLimit {
+		r.assumeSearchIsComplete("the mode of the captions", instant-r.Data.Description.Origin)
 		if stored := distant.FindMode(instant); stored != 0 {
 			return stored, nil
 		}
-		_, err = r.searchCaptionPairs(&earlier, 0, 1, hasMode)
+		_, err = r.searchCaptionPairs(&earlier, 0, 1, true, hasMode)
 	}
 	return mode, err
 }
@@ -178,7 +201,7 @@ func (r *titleReader) prependCaptionMode(
 	track, excerpt *container.Excerpt, distant reader.DistantCaptions, instant time.Duration,
 ) error {
 	var inheritsMode bool
-	_, err := r.searchCaptionPairs(excerpt, 0, 1, func(sampleTime time.Duration, pairs []uint16) bool {
+	_, err := r.searchCaptionPairs(excerpt, 0, 1, false, func(sampleTime time.Duration, pairs []uint16) bool {
 		if slices.ContainsFunc(pairs, isCaptionMode) {
 			inheritsMode = inheritsMode && sampleTime > instant
 			return true

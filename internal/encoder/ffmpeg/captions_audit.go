@@ -130,7 +130,7 @@ func (r *titleReader) scanDistantCaptions(
 	found := map[int]reader.DistantCaptions{}
 	var damageErr error
 	for _, stream := range r.Data.Description.Subtitles {
-		if stream.Codec != subtitles.CodecCEA608 || content.Size() <= maxCaptionContextBytes ||
+		if stream.Codec != subtitles.CodecCEA608 || content.Size() <= container.ReadBudgetBytes ||
 			!r.Data.MP4.HasStream(stream.Index) || !r.Data.DistantCaptions[stream.Index].IsEmpty() {
 			continue
 		}

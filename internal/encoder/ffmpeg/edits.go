@@ -4,9 +4,7 @@ import (
 	"context"
 	"math"
 
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
-	"github.com/dimora/playhead/internal/media"
 )
 
 // encodeEditedVideo emits the segments of job, with a decoder for each edit.
@@ -19,16 +17,10 @@ func (r *titleReader) encodeEditedVideo(ctx context.Context, job *transcode.Job)
 		if index+1 < len(edits) {
 			endFrame = transcode.FindFrameSampledFrom(video, edits[index+1].Start-description.Origin)
 		}
-		// The parameter sets are audited as those of a stream without an index.
-		data.Description, video.HasInBandSets, video.HasAllInheritedSets = &description, false, true
-		job.TryInputs = func(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error {
-			if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
-				return err
-			}
-			reader := newTitleReader(ctx, job.Job, data, r.Logger)
-			reader.AdaptToRunner(r.Runner)
-			return reader.tryInputs(ctx, timeRange, attempt)
-		}
+		data.Description = &description
+		reader := newTitleReader(ctx, job.Job, data, r.gate, r.Logger)
+		reader.AdaptToRunner(r.Runner)
+		job.TryInputs = reader.tryInputs
 		if err := transcode.EncodeVideoUntil(ctx, job, video, endFrame); err != nil {
 			return err
 		}

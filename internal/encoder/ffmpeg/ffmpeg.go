@@ -113,7 +113,7 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
 	return e.runDiagnosed(ctx, func() error {
 		return e.encodeJob(ctx, job, func(index uint32, data []byte) error {
-			job.Segments.Start = index + 1
+			job.Advance()
 			return emit(index, data)
 		})
 	})
@@ -144,22 +144,23 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	if job.Manifest.FindTrack(job.Track).CopiesPackets {
 		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
 	}
-	title, err := openTitle(ctx, job, e.logger)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	data, err := reader.DecodeTitleData(job.Manifest)
 	if err == nil {
-		err = reader.CheckUnreadRanges(ctx, job.File, title.Data.UnreadRanges)
+		err = reader.CheckUnreadRanges(ctx, job.File, data.UnreadRanges)
 	}
 	if err != nil {
 		return err
 	}
-	job, suffixErr := title.Data.LimitJob(job)
+	job, suffixErr := data.LimitJob(job)
 	if suffixErr != nil && job.Segments.IsEmpty() {
 		return suffixErr
 	}
-	startAudit(&title.Data, job)
+	title := newTitleReader(ctx, job, data, newPublishGate(job, &data), e.logger)
 	title.AdaptToRunner(e.runner)
 	if index := title.Data.Matroska; index != nil && job.Track.Kind() == segment.KindAudio {
 		index.Gaps, _ = e.matroskaGaps.SetIfAbsent(job.Title.TitleVersion, &matroska.GapCache{})
-		index.OnAssumedGap = title.requestAudit
 	}
 	if video := title.Data.Description.Video; job.Track.Kind() == segment.KindVideo {
 		var release func()
@@ -168,7 +169,13 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	}
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: title.Data.Description.Origin, TryInputs: title.tryInputs,
-		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: title.emitAfterSeekCheck(emit),
+		Headers: e.headers, PrefersQuality: e.prefersQuality,
+		Emit: func(index uint32, output []byte) error {
+			if err := title.gate.decidePublication(ctx); err != nil {
+				return err
+			}
+			return emit(index, output)
+		},
 	}
 	if video := title.Data.Description.Video; video != nil && !video.HasAllSizes {
 		transcodeJob.LadderVideo = video

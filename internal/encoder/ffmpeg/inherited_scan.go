@@ -1,17 +1,14 @@
 package ffmpeg
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,21 +25,15 @@ import (
 
 // journal/inherited-parameter-sets.md has the measurements behind these values.
 const (
-	// maxCheapScanBytes replaces remux.MaxFullyInspectedBytes for a source that has a sparse reader.
-	maxCheapScanBytes = 64 << 20
 	// maxSetPacketBytes covers a packet that holds only parameter sets.
 	maxSetPacketBytes = 256
 	// A scan reads the heads of headBatchSize packets, or rangeConcurrency ranges of whole packets, at a time.
 	headBatchSize, rangeConcurrency = 64, 4
 	// maxHeadBatchSize is the size to which the batches of an audit grow, so that a held seek waits for few round trips.
 	maxHeadBatchSize = 256
-	// After minHeadScanTime, a probe leaves the heads to an audit if the rest would take longer than headScanTimeout.
-	minHeadScanTime, headScanTimeout = 50 * time.Millisecond, 600 * time.Millisecond
 	// maxInheritedSetBytes bounds what a manifest holds.
 	maxInheritedSetBytes = 1 << 20
 )
-
-var errScanTimeout = errors.New("the scan of the keyframes would exceed its timeout")
 
 // summarizeSamples returns the packets of excerpt up to a damaged one. It reads prefixBytes of each, if those reach a slice.
 func (s *parameterSearch) summarizeSamples(excerpt *container.Excerpt, prefixBytes int64) ([]inheritance.Packet, error) {
@@ -143,21 +134,18 @@ func (s *parameterSearch) listHeadExtents(pages container.Pages, maxBytes int64)
 
 // summarizeForProbe returns as many packets as a probe can afford to read, and sets AwaitsAudit if it omits a keyframe.
 func (p *titleProbe) summarizeForProbe(ctx context.Context, search *parameterSearch) ([]inheritance.Packet, error) {
-	sparseSource := p.file.NewSparseReader(ctx)
-	maxFullScanBytes, maxListedBytes := int64(remux.MaxFullyInspectedBytes), int64(remux.MaxFullyInspectedBytes)
+	maxFullScanBytes := int64(container.ReadBudgetBytes)
 	if p.readsEveryPacket {
-		maxFullScanBytes, maxListedBytes = math.MaxInt64, math.MaxInt64
-	} else if sparseSource != nil {
-		maxFullScanBytes, maxListedBytes = maxCheapScanBytes, math.MaxInt64
+		maxFullScanBytes = math.MaxInt64
 	}
-	video, extents, scanBytes := search.video, search.listHeadExtents(p.pages, maxListedBytes), p.source.Size()
+	video, extents, scanBytes := search.video, search.listHeadExtents(p.pages, maxFullScanBytes), p.source.Size()
 	end, margin := video.End, checkedPacketCount*video.SourceFrameDuration
 	if len(extents) > 0 {
 		last := extents[len(extents)-1]
 		end, scanBytes = last.End+margin, last.Offset+last.Bytes-extents[0].Offset
 	}
 	switch {
-	case scanBytes <= maxFullScanBytes:
+	case p.source.Size() <= maxFullScanBytes:
 		bounds := make([]time.Duration, 2+max(scanBytes, 0)/remux.MaxFullyInspectedBytes)
 		for index := range bounds {
 			bounds[index] = video.Start + (end-video.Start)/time.Duration(len(bounds)-1)*time.Duration(index)
@@ -166,14 +154,6 @@ func (p *titleProbe) summarizeForProbe(ctx context.Context, search *parameterSea
 		return search.summarizeReadablePackets(ctx, p.file, extents, bounds)
 	case len(extents) == 0:
 		return nil, p.sampleUnindexedSets(ctx)
-	case sparseSource != nil:
-		packets, err := scanHeads(newHeadScan(ctx, search, p.file, sparseSource, extents))
-		if err == nil && video.AwaitsAudit && !hasInBandSets(packets) {
-			scan := newHeadScan(ctx, search, p.file, sparseSource, selectSpliceCandidates(extents))
-			err = scan.scanExtents(headBatchSize, ctx.Err)
-			video.HasInBandSets = hasInBandSets(scan.listPackets())
-		}
-		return packets, err
 	default:
 		// Some encoders replace the container's parameter sets in their first packet, which the probe has read anyway.
 		video.AwaitsAudit = true
@@ -221,23 +201,6 @@ func (s *parameterSearch) summarizeReadablePackets(
 
 func hasInBandSets(packets []inheritance.Packet) bool {
 	return slices.ContainsFunc(packets, func(packet inheritance.Packet) bool { return packet.HasOtherSets(nil) })
-}
-
-// scanHeads sets AwaitsAudit if it returns only the first heads.
-func scanHeads(scan *headScan) ([]inheritance.Packet, error) {
-	startTime := time.Now()
-	err := scan.scanExtents(headBatchSize, func() error {
-		elapsed, doneCount := time.Since(startTime), len(scan.heads)
-		if doneCount > 0 && elapsed > minHeadScanTime &&
-			elapsed/time.Duration(doneCount)*time.Duration(len(scan.extents)-doneCount) > headScanTimeout {
-			return errScanTimeout
-		}
-		return nil
-	})
-	if scan.search.video.AwaitsAudit = errors.Is(err, errScanTimeout); err == nil || scan.search.video.AwaitsAudit {
-		_, err = scan.findChanges(nil) // It authenticates the heads that a change consists of.
-	}
-	return scan.listPackets(), err
 }
 
 // scanInheritedSets sets the fields of the video that describe its parameter sets.
@@ -313,57 +276,10 @@ func (s *parameterSearch) checkSeeks(packets []inheritance.Packet) error {
 	return s.checkChanges(s.FindChanges(s.video.InheritedSets, packets))
 }
 
-// checkChanges fails with encoder.ErrNeedsFullProbe if a job would not find one of changes.
+// checkChanges fails with encoder.ErrNeedsFullProbe unless changes is empty.
 func (s *parameterSearch) checkChanges(changes inheritance.Table) error {
-	for _, change := range changes {
-		// Only a mismatch of the keyframe is reliable: the other slice headers of a short GOP can all parse by chance.
-		excerpt, err := s.findFirstPackets(change.Time, 1)
-		if err != nil {
-			return reader.IgnoreDamage(err)
-		}
-		found, err := s.findInheritedSets(excerpt)
-		if err != nil {
-			return reader.IgnoreDamage(err)
-		} else if found == nil {
-			found = s.ConfiguredSets
-		}
-		if !slices.EqualFunc(found, change.Sets, bytes.Equal) {
-			return fmt.Errorf("%w: the keyframe at timestamp %s inherits parameter sets", encoder.ErrNeedsFullProbe, change.Time)
-		}
+	if len(changes) > 0 {
+		return fmt.Errorf("%w: the keyframe at timestamp %s inherits parameter sets", encoder.ErrNeedsFullProbe, changes[0].Time)
 	}
 	return nil
-}
-
-// startSeekCheck applies checkSeeks to the timestamps from start to end, in which an encode has met new parameter
-// sets, and to the next keyframe. The encode goes on, but its segments wait for the result.
-func (s *parameterSearch) startSeekCheck(start, end time.Duration) {
-	search := s.withReader(container.NewReader(s.OpenSource()))
-	check := sync.OnceValue(func() error {
-		nextKeyframeTime, err := search.findNextKeyframe(end)
-		if err != nil {
-			return reader.IgnoreDamage(err)
-		}
-		packets, err := search.summarizeRanges(start, nextKeyframeTime+checkedPacketCount/4*search.video.SourceFrameDuration)
-		if err != nil {
-			return err
-		}
-		return search.checkSeeks(packets)
-	})
-	s.waitForSeekCheck.Store(&check)
-	go func() { _ = check() }()
-}
-
-// findNextKeyframe returns the timestamp of the first keyframe after instant, or instant if there is none.
-func (s *parameterSearch) findNextKeyframe(instant time.Duration) (time.Duration, error) {
-	for distance := time.Second; ; distance *= 2 {
-		excerpt, err := s.findExcerpt(instant, instant+distance)
-		for index := 0; err == nil && index < len(excerpt.Samples); index++ {
-			if sampleTime := getSampleTime(excerpt, index); excerpt.Samples[index].IsKeyframe && sampleTime > instant {
-				return sampleTime, nil
-			}
-		}
-		if err != nil || instant+distance >= s.video.End {
-			return instant, err
-		}
-	}
 }

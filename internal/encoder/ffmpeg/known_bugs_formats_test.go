@@ -3,18 +3,8 @@ package ffmpeg
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/dimora/playhead/internal/segment"
 )
-
-func TestCaptionsKeepADistantChangeOfTheirMode(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateCaptionRows(t, map[int]string{1: "9425", 3: "9426"}, "800x576"))
-	rowCount := countCaptionRows(title.encodeCues(t, 48))
-	require.Contains(t, []int{2, 3}, rowCount)
-	expectSymptom(t, rowCount == 2, "segment 48 has %d rows, expected 3", rowCount)
-}
 
 func TestEmbeddedSubtitlesInAnAmbiguousEncodingPlayOrHaveNoTrack(t *testing.T) {
 	t.Parallel()

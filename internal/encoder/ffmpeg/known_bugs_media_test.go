@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,10 +83,4 @@ func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {
 	readBytes := title.file.readBytes.Load()
 	// The other reads of the probe take 1.2 times the size.
 	expectSymptom(t, readBytes >= title.file.Size()*3/2, "the probe reads %d bytes of a source of %d", readBytes, title.file.Size())
-}
-
-func TestLongCaptionOfALargePaddedTrackIsInAllItsSegments(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, generateLongCaption(t, true, "-s 640x400 -c:v rawvideo -pix_fmt uyvy422"))
-	expectSymptom(t, !strings.Contains(title.encodeCues(t, 74), "OO"), "segment 74 lacks the caption")
 }

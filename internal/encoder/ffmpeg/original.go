@@ -3,7 +3,6 @@ package ffmpeg
 import (
 	"context"
 	"io"
-	"time"
 	"weak"
 
 	"github.com/maypok86/otter/v2"
@@ -11,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -46,13 +46,36 @@ func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
 		return nil, err
 	}
 	ctx = source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
-	reader, track := newTitleReader(ctx, job, data, e.logger), job.Manifest.FindTrack(job.Track)
-	startAudit(&data, job)
-	remuxSource := reader.newRemuxSource()
-	remuxSource.CheckKeyframe = func(packet []byte, offset int64, instant time.Duration) error {
-		return reader.holdIndexedSeek(func() ([]byte, error) { return packet, nil }, offset, instant)
+	title := newTitleReader(ctx, job, data, newPublishGate(job, &data), e.logger)
+	built, err := title.remuxSegment(job)
+	if err == nil {
+		err = title.gate.decidePublication(ctx)
 	}
-	return reader.Data.Remux.BuildSegment(remuxSource, job.Manifest, track, job.Segments.Start)
+	if err != nil {
+		return nil, err
+	}
+	return built, nil
+}
+
+func (r *titleReader) remuxSegment(job encoder.Job) ([]byte, error) {
+	remuxSource, track, index := r.newRemuxSource(), job.Manifest.FindTrack(job.Track), job.Segments.Start
+	if job.Track != segment.TrackOriginal || !r.mayInheritUnknownSets() {
+		return r.Data.Remux.BuildSegment(remuxSource, job.Manifest, track, index)
+	}
+	timeline, hasSets := job.Manifest.GetTimeline(track), false
+	if video := r.Data.Description.Video; video.AwaitsAudit && !video.HasInBandSets {
+		r.gate.startScan(r.buildSeekNeed(encoder.ScanKeyframes, timeline.GetStart(index)), false) // It runs beside the first read.
+	}
+	remuxSource.VisitPacket = func(packet []byte, offset int64, isFirst bool) {
+		if hasSets = hasSets || h264.NewParameterSets(nil).AddPacket(packet); isFirst {
+			r.inspectFirstKeyframe(packet, offset, timeline.GetStart(index))
+		}
+	}
+	built, err := r.Data.Remux.BuildSegment(remuxSource, job.Manifest, track, index)
+	if err == nil && !hasSets {
+		r.reportEmptyHeads(timeline.GetStart(index), timeline.GetStart(index+1))
+	}
+	return built, err
 }
 
 func (r *titleReader) newRemuxSource() *remux.Source {

@@ -16,7 +16,7 @@ import (
 const passageMargin = 500 * time.Millisecond
 
 func (r *titleReader) openPassage(ctx context.Context, job *transcode.Job, opened reader.Passage) *titleReader {
-	reader := newTitleReader(ctx, opened.BuildJob(job.Job), opened.Data, r.Logger)
+	reader := newTitleReader(ctx, opened.BuildJob(job.Job), opened.Data, r.gate, r.Logger)
 	reader.AdaptToRunner(r.Runner)
 	return reader
 }
@@ -34,8 +34,7 @@ func (r *titleReader) encodeJoinedVideo(ctx context.Context, job *transcode.Job)
 	passages := slices.DeleteFunc(slices.Clone(r.Data.Passages), func(current reader.Passage) bool {
 		return current.Data.Description.Video == nil
 	})
-	rate, emit := r.Data.Description.Video.FrameRate, job.Emit
-	defer func() { job.Emit = emit }()
+	rate := r.Data.Description.Video.FrameRate
 	for index, current := range passages {
 		endFrame := int64(math.MaxInt64)
 		if index+1 < len(passages) {
@@ -43,10 +42,7 @@ func (r *titleReader) encodeJoinedVideo(ctx context.Context, job *transcode.Job)
 		}
 		reader := r.openPassage(ctx, job, current)
 		job.Origin, job.TryInputs, job.PadsPicture = current.Data.Description.Origin, reader.tryInputs, true
-		job.Emit = reader.emitAfterSeekCheck(emit)
 		if err := transcode.EncodeVideoUntil(ctx, job, current.Data.Description.Video, endFrame); err != nil {
-			return err
-		} else if err := reader.finishSeekCheck(); err != nil {
 			return err
 		}
 	}

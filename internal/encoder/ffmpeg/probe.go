@@ -45,7 +45,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	file = recorder
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
-		data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames,
+		data: reader.TitleData{Format: reader.TitleDataFormat, IsComplete: e.readsEveryPacket}, usesBFrames: e.usesBFrames,
 		file: file, readsEveryPacket: e.readsEveryPacket,
 	}
 	p.preloadEnds(ctx)
@@ -62,7 +62,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 		p.data.UnreadRanges = recorder.SelectRanges()
 		manifest.EncoderData, err = json.Marshal(p.data)
 	}
-	return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: err == nil && needsBackgroundAudit(&p.data)}, err
+	return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
 }
 
 func classifyDescriptionError(err error) error {

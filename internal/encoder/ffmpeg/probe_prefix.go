@@ -67,7 +67,7 @@ func (e *Encoder) probeReadablePrefix(
 		if err == nil {
 			p.data.UnreadRanges = append(failed.SelectRanges(), gapReads.SelectRanges()...)
 			manifest.EncoderData, err = json.Marshal(p.data)
-			return encoder.Probe{Manifest: manifest, IndexPages: p.pages, NeedsAudit: needsBackgroundAudit(&p.data)}, err
+			return encoder.Probe{Manifest: manifest, IndexPages: p.pages}, err
 		} else if !reader.IsDamage(err) && problem.GetCode(err) != problem.UnsupportedMedia {
 			return encoder.Probe{}, err
 		}
@@ -127,7 +127,7 @@ func (p *titleProbe) describePrefix(
 func (p *titleProbe) measureCompleteEnd(ctx context.Context, truncated reader.Passage) (time.Duration, error) {
 	description, end := truncated.Data.Description, truncated.End
 	file := &reader.PassageFile{File: p.file, Ranges: truncated.Ranges}
-	reader := newTitleReader(ctx, encoder.Job{File: file}, truncated.Data, p.logger)
+	reader := newTitleReader(ctx, encoder.Job{File: file}, truncated.Data, nil, p.logger)
 	for _, stream := range description.ListMediaStreams() {
 		single := *description
 		single.Video, single.Audio, single.DeclaredDuration = nil, []*media.Audio{{Stream: *stream}}, stream.End-description.Start

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/segment"
@@ -21,8 +22,9 @@ func TestEachFeedOfAnInputHasTheInheritedSets(t *testing.T) {
 		"hevc.mkv": {Codec: "hevc", OtherParameters: "cbqpoffs=12", GOPCount: 12, Start: 5, End: 12},
 	} {
 		title := probeTitle(t, splice.Generate(t, name))
-		reader, err := openTitle(t.Context(), title.newJob(segment.Track360p, 11, 12), slog.Default())
+		data, err := reader.DecodeTitleData(title.Manifest)
 		require.NoError(t, err)
+		reader := newTitleReader(t.Context(), title.newJob(segment.Track360p, 11, 12), data, nil, slog.Default())
 		video := reader.Data.Description.Video
 		require.NotEmpty(t, video.InheritedSets)
 		in, err := reader.BuildIndexedInput(media.TimeRange{

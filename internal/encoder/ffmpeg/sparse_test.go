@@ -272,13 +272,6 @@ func removeDurationTags(data []byte) []byte {
 	return bytes.ReplaceAll(data, []byte("DURATION"), []byte("OTHERTAG"))
 }
 
-func TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent(t *testing.T) {
-	t.Parallel()
-	title := probeTitle(t, removeDurationTags(generateDisplacedAudio(t, 450)))
-	peak := slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195)))
-	expectSymptom(t, peak < 0.01, "segment 195 is silent")
-}
-
 func TestShortMatroskaAudioWithoutATagNeedsNoFullRead(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, removeDurationTags(

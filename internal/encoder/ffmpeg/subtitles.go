@@ -28,11 +28,6 @@ func (p *titleProbe) listSubtitleTracks(ctx context.Context, file source.File) (
 			description.Warnings = append(description.Warnings, probe.FormatSubtitleWarning(stream.Index, stream.Codec))
 			continue
 		}
-		if stream.Codec == subtitles.CodecCEA608 && stream.End-stream.Start > captionMargin && file.Size() > maxCaptionContextBytes {
-			description.Warnings = append(description.Warnings,
-				fmt.Sprintf("a caption of subtitle stream %d (CEA-608) can be missing after %s of padding, "+
-					"until the whole stream was read in the background", stream.Index, captionMargin))
-		}
 		description.Subtitles = append(description.Subtitles, stream)
 		tracks = append(tracks, segment.TrackInfo{Language: stream.Language, Label: stream.Label, Roles: stream.Roles})
 	}

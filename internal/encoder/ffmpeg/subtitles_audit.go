@@ -9,7 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -21,11 +20,9 @@ func awaitsLongCues(d *reader.TitleData) bool {
 func (p *titleProbe) findLongCues() error {
 	if !awaitsLongCues(&p.data) {
 		return nil
-	} else if p.readsEveryPacket || p.source.Size() <= matroska.MaxProbedCueBytes {
+	} else if p.readsEveryPacket || p.source.Size() <= container.ReadBudgetBytes {
 		return reader.IgnoreDamage(p.data.Matroska.FindLongCues(container.NewReader(p.source), ignoreProgress))
 	}
-	p.data.Description.Warnings = append(p.data.Description.Warnings, "a subtitle stream has no cue points, so a seek "+
-		"into a long subtitle can miss it until the whole source was read in the background: remux the source")
 	return nil
 }
 

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -113,38 +111,6 @@ func TestSampledProbeOfSlowVideoLeavesRoomForAFasterPassage(t *testing.T) {
 	require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
 }
 
-func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
-	t.Parallel()
-	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
-	// The video has 11.5 MB for each second.
-	probeSource := func(seconds int, shortStart string) *testTitle {
-		text := "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:" + shortStart + ",000 --> 00:00:" + shortStart + ",500\nshort\n"
-		return probeTitle(t, runFFmpeg(t, nil, "-f lavfi -i color=s=640x480:r=25:d=%d -i %s -c:v rawvideo -c:s copy -f matroska -",
-			seconds, writeTemporaryFile(t, "a.srt", []byte(text))))
-	}
-	ignoreProgress := func(time.Duration) error { return nil }
-	title := probeSource(10, "05")
-	require.False(t, title.NeedsAudit)
-	require.Equal(t, longCue, title.encodeCues(t, 4))
-
-	title = probeSource(24, "10")
-	require.NoError(t, title.runAudit(t.Context(), ignoreProgress))
-	require.Equal(t, longCue, title.encodeCues(t, 4))
-
-	title = probeSource(24, "05")
-	require.True(t, title.NeedsAudit)
-	require.Contains(t, strings.Join(title.Manifest.Warnings, ""), "has no cue points")
-	require.ErrorIs(t, title.runAudit(t.Context(), ignoreProgress), encoder.ErrNeedsFullProbe)
-	job := title.newJob(segment.TrackManifest, 0, 1)
-	job.File = gappedFile{title.file, []source.Range{{Start: 32 << 20, End: 48 << 20}}}
-	err := title.encoder.Audit(t.Context(), job, ignoreProgress)
-	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe, "the scan must resume after a missing chunk")
-	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
-	require.NoError(t, err)
-	require.False(t, title.NeedsAudit)
-	require.Equal(t, longCue, title.encodeCues(t, 4))
-}
-
 // generateLongCaption returns a source with a caption from 1 s to 150 s. A padded track has 5 samples a second.
 func generateLongCaption(t *testing.T, isPadded bool, videoOptions string) []byte {
 	text := []byte("Scenarist_SCC V1.0\n\n00:00:00:00\t9420 9452 4f4f\n\n00:00:01:00\t942f\n\n")
@@ -219,10 +185,8 @@ func TestRollUpCaptionsWithOneModeCommandKeepTheirRows(t *testing.T) {
 	require.Equal(t, 3, countCaptionRows(title.encodeCues(t, 40)))
 	job := title.newJob(segment.NewTrack(segment.KindSubtitles, 0), 45, 46)
 	job.File = gappedFile{title.file, []source.Range{{Start: title.file.Size() / 5, End: title.file.Size() / 4}}}
-	require.NoError(t, title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
-		require.Equal(t, 3, countCaptionRows(string(data)))
-		return nil
-	}))
+	_, err := title.buildFile(t, job)
+	require.ErrorContains(t, err, "chunk 0 is missing", "the chunk can hold another mode")
 }
 
 func TestEmbeddedSubtitlesInALegacyEncodingAreDecoded(t *testing.T) {

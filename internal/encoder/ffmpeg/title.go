@@ -1,17 +1,16 @@
 package ffmpeg
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -32,67 +31,52 @@ func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
 	return data.GetIndex().ListPages(stream.Index, data.Description.Origin+start)
 }
 
-// titleReader reads the source of one job, and makes its seeks wait for the audits that they need.
+// titleReader reads the source of one job, and tells the job's gate what its output assumes about other bytes.
 type titleReader struct {
 	*reader.Reader
-	// hasDecoderFailed is set by RetryWithInheritedSets.
-	hasDecoderFailed bool
-	// startsWithoutHEVCSets means that the first keyframe of the latest HEVC excerpt has no parameter sets of its own.
-	startsWithoutHEVCSets bool
+	gate      *publishGate
+	isPassage bool
+	// probeGap is nil if the probe has met no missing or damaged chunk in Source.
+	probeGap *probeGap
+	// inputStart is the media time at which the latest input of the video starts.
+	inputStart atomic.Int64
+	// latestSeek is the latest argument of assumeKnownSets that has needed a scan.
+	latestSeek atomic.Pointer[seek]
 	// visitPacket, if set, is called concurrently with the bytes that summarizeSamples reads.
 	visitPacket func(payload []byte)
-	// audit is encoder.Job.Audit.
-	audit encoder.AuditControl
-	// hold is nil in a probe.
-	hold *seekHold
-	// waitForSeekCheck is set by startSeekCheck.
-	waitForSeekCheck atomic.Pointer[func() error]
 }
 
-func openTitle(ctx context.Context, job encoder.Job, logger *slog.Logger) (*titleReader, error) {
-	data, err := reader.DecodeTitleData(job.Manifest)
-	if err != nil {
-		return nil, err
+// newTitleReader opens job.File, which data describes: the whole source, or a passage of it.
+func newTitleReader(
+	ctx context.Context, job encoder.Job, data reader.TitleData, gate *publishGate, logger *slog.Logger,
+) *titleReader {
+	r := &titleReader{gate: gate}
+	if gate != nil {
+		ranges := container.Passage{{End: job.File.Size()}}
+		if file, isPassage := job.File.(*reader.PassageFile); isPassage {
+			ranges, r.isPassage = file.Ranges, true
+		}
+		r.probeGap = findProbeGap(ctx, gate.job.File, gate.title, ranges)
 	}
-	return newTitleReader(ctx, job, data, logger), nil
-}
-
-func newTitleReader(ctx context.Context, job encoder.Job, data reader.TitleData, logger *slog.Logger) *titleReader {
-	r := &titleReader{Reader: reader.Open(ctx, job, data, logger), hold: newSeekHold(ctx, job), audit: job.Audit}
-	r.Source, r.Repairer = r.hold.watchKeyframes(r.Source, data.Description), r
+	if data.Matroska != nil && job.Track.Kind() != segment.KindVideo {
+		data.Matroska = new(*data.Matroska) // Remuxes share data.
+		data.Matroska.OnSearchLimit = func(timeRange media.TimeRange) {
+			if timeRange.Kind == segment.KindAudio {
+				r.assumeSearchIsComplete("a gap in the audio", math.MaxInt64)
+			} else {
+				r.assumeSearchIsComplete("the subtitles", timeRange.End-data.Description.Origin)
+			}
+		}
+	}
+	r.Reader = reader.Open(ctx, job, data, logger)
+	r.Source, r.Repairer = r.watchTransportKeyframes(r.Source), r
 	return r
 }
 
-// tryInputs implements transcode.Job.TryInputs.
-func (r *titleReader) tryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error {
-	if timeRange.Kind != segment.KindVideo {
-		return r.TryInputs(ctx, timeRange, attempt)
-	} else if err := r.holdUnindexedSeek(timeRange.Start); err != nil {
-		return err
-	}
-	err := r.TryInputs(ctx, timeRange, attempt)
-	if errors.Is(err, transcode.ErrDamagedFrame) && r.startsWithoutHEVCSets {
-		return cmp.Or(r.auditAfterDecodingError(), err)
-	}
-	return err
-}
-
-// finishSeekCheck returns the result of the latest startSeekCheck, if there was one, after seekHold.holdOutput.
-func (r *titleReader) finishSeekCheck() error {
-	if err := r.hold.holdOutput(); err != nil {
-		return err
-	} else if wait := r.waitForSeekCheck.Load(); wait != nil {
-		return (*wait)()
-	}
-	return nil
-}
-
-// emitAfterSeekCheck returns a function that calls emit unless finishSeekCheck fails.
-func (r *titleReader) emitAfterSeekCheck(emit func(index uint32, data []byte) error) func(index uint32, data []byte) error {
-	return func(index uint32, data []byte) error {
-		if err := r.finishSeekCheck(); err != nil {
-			return err
-		}
-		return emit(index, data)
+// assumeSearchIsComplete follows a search for packets that has ended at its limit.
+// It tells the gate that the other packets before the media time until do not change subject.
+func (r *titleReader) assumeSearchIsComplete(subject string, until time.Duration) {
+	if !r.Data.IsComplete || r.probeGap != nil {
+		r.gate.addAssumption(assumption{ScanNeed: encoder.ScanNeed{Kind: encoder.ScanPackets, Until: until}, subject: subject})
 	}
 }

@@ -91,6 +91,14 @@ func (s *Selection) AddSample(sample Sample) bool {
 // or before Start or, if there is none, with the first keyframe.
 func (s *Selection) GetSamples() []Sample { return s.samples[:s.neededCount] }
 
+// FindNextKeyframe returns the sample that follows those of GetSamples, or nil unless that is a keyframe.
+func (s *Selection) FindNextKeyframe() *Sample {
+	if s.neededCount == len(s.samples) || !s.samples[s.neededCount].IsKeyframe {
+		return nil
+	}
+	return new(s.samples[s.neededCount])
+}
+
 // Muxer writes samples of one track as a streamable file.
 type Muxer interface {
 	// BuildHeader returns the bytes that precede all samples.
@@ -103,6 +111,8 @@ type Muxer interface {
 type Excerpt struct {
 	Samples   []Sample
 	Timescale Timescale
+	// NextKeyframe is set if Samples ends with a whole GOP, and another follows.
+	NextKeyframe *Sample
 	// HasOutlier means that the search has replaced the timestamp of a packet: see OutlierRepair.
 	HasOutlier bool
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.

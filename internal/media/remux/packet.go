@@ -54,13 +54,12 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 		default:
 			return nil, newRefusal("the packet at %s is damaged, or needs other H.264 parameter sets", instant)
 		}
+		if source.VisitPacket != nil {
+			source.VisitPacket(data, packet.Offset, index == 0)
+		}
 	}
 	if len(pictures) == 0 || !pictures[0].isIDR {
 		return nil, newRefusal("the keyframe at %s is not an IDR frame", convertFromVideoTicks(packets[0].PTS))
-	} else if source.CheckKeyframe != nil {
-		if err := source.CheckKeyframe(pictures[0].data, packets[0].Offset, convertFromVideoTicks(pictures[0].ticks)); err != nil {
-			return nil, err
-		}
 	}
 	return pictures, checkOrientation(source.Description, pictures)
 }

@@ -32,8 +32,8 @@ type Source struct {
 	Pages container.Pages
 	// IsCached tells NewPlan that the probe has just read every packet.
 	IsCached bool
-	// CheckKeyframe, if set, receives the first packet of a video segment, with its offset and media time.
-	CheckKeyframe func(packet []byte, offset int64, instant time.Duration) error
+	// VisitPacket, if set, receives each packet of a video segment. isFirst marks the keyframe at its start.
+	VisitPacket func(packet []byte, offset int64, isFirst bool)
 	// packetBuffer, if set, receives the memory of the one call of readFrames.
 	packetBuffer *[]byte
 }

@@ -3,12 +3,14 @@ package executor
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -200,7 +202,43 @@ func (e *Executor) findOrStartAudit(
 	return run
 }
 
-// auditControl implements encoder.AuditControl.
+// auditScans implements encoder.ScanControl.
+type auditScans struct {
+	executor *Executor
+	task     Task
+}
+
+func (s auditScans) selectAudit(need encoder.ScanNeed) (_ auditControl, instant time.Duration) {
+	control := auditControl{s.executor, s.task.Title, segment.TrackAudit, s.task.monitor}
+	if s.task.Track.Kind() != segment.KindVideo {
+		return control, math.MaxInt64
+	} else if need.Kind == encoder.ScanPackets {
+		control.track = segment.TrackPacketAudit
+	}
+	return control, need.Until
+}
+
+func (s auditScans) StartScan(need encoder.ScanNeed, isBackground bool) {
+	control, instant := s.selectAudit(need)
+	if isBackground {
+		control.StartAudit()
+	} else if run := s.executor.findOrStartAudit(control.title, control.track, instant, false); run != nil {
+		run.makeUrgent()
+	}
+}
+
+func (s auditScans) WaitForScan(ctx context.Context, need encoder.ScanNeed) ([]encoder.ScanRecord, error) {
+	control, instant := s.selectAudit(need)
+	err := control.WaitForAudit(ctx, instant)
+	if problem.GetCode(err) == problem.SourceDamaged {
+		return []encoder.ScanRecord{{Kind: need.Kind, End: need.Until, Damage: err.Error()}}, nil
+	}
+	return nil, err
+}
+
+func (s auditScans) AddScanRecord(encoder.ScanRecord) {}
+
+// auditControl gives access to one audit of a title version.
 type auditControl struct {
 	executor *Executor
 	title    segment.TitleRef

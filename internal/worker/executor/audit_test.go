@@ -30,16 +30,13 @@ type auditingEncoder struct {
 	heldUntil      time.Duration
 }
 
-func (e auditingEncoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	probe, err := e.Encoder.Probe(ctx, title, file)
-	probe.NeedsAudit = true
-	return probe, err
-}
-
 func (e auditingEncoder) Encode(ctx context.Context, job encoder.Job, emit func(uint32, []byte) error) error {
-	if job.Audit.StartAudit(); e.heldUntil > 0 {
-		if err := job.Audit.WaitForAudit(ctx, e.heldUntil); err != nil {
+	need := encoder.ScanNeed{Until: e.heldUntil}
+	if job.Scans.StartScan(need, e.heldUntil == 0); e.heldUntil > 0 {
+		if records, err := job.Scans.WaitForScan(ctx, need); err != nil {
 			return err
+		} else if records != nil {
+			return problem.Errorf(problem.SourceDamaged, "%s", records[0].Damage)
 		}
 	}
 	return emit(0, []byte("segment"))
@@ -71,6 +68,7 @@ func probeAndKillWorker(t *testing.T) *restorableStore {
 	store, auditor := newRestorableStore(), auditingEncoder{auditCount: &atomic.Int32{}}
 	executor := newAuditingExecutor(store, auditor)
 	require.NoError(t, executor.Probe(t.Context(), testTitle))
+	executor.findOrStartAudit(testTitle, segment.TrackAudit, 0, true)
 	time.Sleep(time.Second)
 	executor.Close()
 	require.EqualValues(t, 1, auditor.auditCount.Load())
@@ -135,6 +133,7 @@ func TestPendingAuditsAreBounded(t *testing.T) {
 		for number := range maxPendingAuditCount + 10 {
 			title := segment.NewTitleRef(fmt.Sprint("synthetic-", number+1), fake.Revision, testProfile, 0)
 			require.NoError(t, executor.Probe(t.Context(), title))
+			executor.findOrStartAudit(title, segment.TrackAudit, 0, true)
 		}
 		synctest.Wait()
 		require.Len(t, executor.audits.pending, maxPendingAuditCount)

@@ -191,8 +191,7 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		NextParts: task.NextParts, LoadIndexPage: e.newPageLoader(task, manifest),
-		Audit:       auditControl{e, task.Title, segment.TrackAudit, task.monitor},
-		PacketAudit: auditControl{e, task.Title, segment.TrackPacketAudit, task.monitor},
+		Scans: auditScans{e, task},
 	}, nil
 }
 

@@ -31,6 +31,9 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		if err != nil {
 			return err
 		}
+		if !request.GetShouldPublish() {
+			job.Scans = nil
+		}
 		weight := e.computeRemuxWeight(job, request.GetShouldEncode())
 		if err := e.remuxBudget.Acquire(ctx, task.Title.ID, weight); err != nil {
 			return err

@@ -52,14 +52,6 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 		return errIncompleteProbe
 	}
 	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
-	if onPublished := task.OnPublished; probe.NeedsAudit {
-		task.OnPublished = func(index uint32, err error) {
-			if err == nil {
-				e.findOrStartAudit(task.Title, segment.TrackAudit, 0, true)
-			}
-			onPublished(index, err)
-		}
-	}
 	return e.publishProbe(ctx, task, probe)
 }
 

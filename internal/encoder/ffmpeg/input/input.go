@@ -124,7 +124,8 @@ func ListSeekingInputs(
 		}
 	}
 	if video := description.Video; timeRange.Stream.HasUnreliableSeeks || timeRange.Kind == segment.KindVideo &&
-		(video.UntimedFrameCount > 0 || video.HasUnknownKeyframes || video.HasUnindexedInheritedSets) {
+		(video.UntimedFrameCount > 0 || video.HasUnknownKeyframes || video.HasUnindexedInheritedSets ||
+			video.InheritedSets.FindChange(timeRange.Start).Sets != nil) {
 		return []Input{newInput()}
 	}
 	seekOptions := []string{"-noaccurate_seek", "-seek_timestamp", "1"}

@@ -23,7 +23,7 @@ const maxSEIBytes = 64 << 10
 type PacketVisitor func(stream *inheritance.Stream, packet inheritance.Packet, startsPicture bool) error
 
 // IsSmall reports whether a probe can afford to read the whole source.
-func (s Scanner) IsSmall() bool { return s.Source.Size() <= maxFullScanBytes }
+func (s Scanner) IsSmall() bool { return s.Source.Size() <= container.ReadBudgetBytes }
 
 // CanScanParameterSets reports whether ScanParameterSets supports the video.
 func (s Scanner) CanScanParameterSets() bool {

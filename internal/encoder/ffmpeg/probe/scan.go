@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxFullScanBytes is the size up to which a scan reads the whole source.
-	maxFullScanBytes = 32 << 20
 	// scanIntervalCount is the number of evenly spaced positions at which a larger source is read.
 	scanIntervalCount = 16
 	// wholeSource is a read interval of ffprobe.
@@ -53,7 +51,7 @@ type Scanner struct {
 }
 
 func (s Scanner) isComplete() bool {
-	return s.Source.Size() <= maxFullScanBytes || s.Description.Video.End <= s.Description.Video.Start
+	return s.IsSmall() || s.Description.Video.End <= s.Description.Video.Start
 }
 
 // formatIntervals returns ffprobe's read intervals for packetCount packets at each position.

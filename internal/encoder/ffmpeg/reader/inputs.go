@@ -32,13 +32,10 @@ func (r *Reader) TryInputs(ctx context.Context, timeRange media.TimeRange, attem
 		}
 	}
 	if buildInput := r.selectDemultiplexer(timeRange); buildInput != nil {
-		err = r.Repairer.RetryWithInheritedSets(func() error {
-			in, err := buildInput(timeRange)
-			if err != nil {
-				return err
-			}
-			return r.attemptInput(in, timeRange, attempt)
-		})
+		var in input.Input
+		if in, err = buildInput(timeRange); err == nil {
+			err = r.attemptInput(in, timeRange, attempt)
+		}
 		if !IsDecodingFailure(err) {
 			return err
 		}
@@ -168,11 +165,7 @@ func (r *Reader) BuildIndexedInput(timeRange media.TimeRange) (input.Input, erro
 	if !isVideo {
 		return input.NewExcerptInput(excerpt, reader, timeRange, KeepEveryPacket), nil
 	}
-	inheritsSets, err := r.Repairer.AddPacketRepair(reader, excerpt)
-	if err != nil {
-		return input.Input{}, err
-	}
-	return r.buildVideoInput(reader, excerpt, timeRange, inheritsSets), nil
+	return r.buildVideoInput(reader, excerpt, timeRange, r.Repairer.AddPacketRepair(reader, excerpt)), nil
 }
 
 // extendOpenGOP returns an excerpt with at least media.RecoveryPacketCount packets, or one that starts with an IDR picture.

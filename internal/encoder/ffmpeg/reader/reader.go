@@ -44,9 +44,7 @@ type Reader struct {
 // PacketRepairer supplies the parameter sets that an excerpt of video inherits from earlier packets.
 type PacketRepairer interface {
 	// AddPacketRepair sets excerpt.RepairPacket, and reports whether that inserts inherited parameter sets.
-	AddPacketRepair(reader *container.Reader, excerpt *container.Excerpt) (inheritsSets bool, err error)
-	// RetryWithInheritedSets calls encode, and repeats it if other parameter sets may avoid its error.
-	RetryWithInheritedSets(encode func() error) error
+	AddPacketRepair(reader *container.Reader, excerpt *container.Excerpt) (inheritsSets bool)
 }
 
 // Open returns a reader of job.File, which data describes.

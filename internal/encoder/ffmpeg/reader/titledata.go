@@ -63,6 +63,8 @@ type TitleData struct {
 	EditedVideo *mp4.EditedVideo `json:",omitempty"`
 	// IsRetimed is the result of mp4.Tables.IsRetimed.
 	IsRetimed bool `json:",omitempty"`
+	// IsComplete means that the probe has read every readable packet.
+	IsComplete bool `json:",omitempty" output:"-"`
 	// HasAllJumps means that Layout is that of a full probe.
 	HasAllJumps bool `json:",omitempty"`
 	// SampledStreamIDs holds the MPEG streams of which the probe has read a packet, played or not. Earlier releases omit it.

@@ -60,7 +60,7 @@ func BuildIndex(
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
 		if slices.Contains(description.Subtitles, stream) {
 			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
-			track.Subtitles.AwaitsLongCues = track.Subtitles.CuePage == nil && reader.Size() > minScanBytes &&
+			track.Subtitles.AwaitsLongCues = track.Subtitles.CuePage == nil && reader.Size() > container.SearchBytes &&
 				subtitles.IsSupportedCodec(stream.Codec)
 		}
 		index.Tracks[stream.Index] = track

@@ -17,7 +17,7 @@ func (i *Index) FindDisplacedAudio(
 	reader *container.Reader, loadPage container.PageLoader, stream *media.Stream, reportProgress func() error,
 ) (isDisplaced bool, _ error) {
 	const reportBytes = 8 << 20
-	if !i.HasStream(stream.Index) || reader.Size() < maxAudioGapBytes {
+	if !i.HasStream(stream.Index) || reader.Size() < container.SearchBytes {
 		return false, nil
 	}
 	search := &trackSearch{
@@ -37,7 +37,7 @@ func (i *Index) FindDisplacedAudio(
 	reader.PlanReads()
 	damageErr, err := scanReadableBlocks(reader, i.FirstCluster, func(trackNumber int64, sample container.Sample) bool {
 		isOwn := trackNumber == search.getTrack().Number
-		if hasLongGap = hasLongGap || sample.Offset-ownOffset >= maxAudioGapBytes; isOwn {
+		if hasLongGap = hasLongGap || sample.Offset-ownOffset >= container.SearchBytes; isOwn {
 			ownOffset = sample.Offset
 		}
 		hasDistantBlock = hasDistantBlock || sample.PTS+maxDistance < latestTicks[!isOwn]

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxAudioGapBytes is how much a search reads before the first block of an audio track, or after its tagged end.
-	maxAudioGapBytes = 32 << 20
 	// maxLastBlockDuration is how long before the tagged end of a track its last block can start.
 	maxLastBlockDuration = time.Second
 	// minCachedGapBytes exceeds the distance of the blocks of an interleaved track.
@@ -81,7 +79,7 @@ type audioGap struct {
 // Between the first and the last block of a track, only its neighbouring blocks prove a gap.
 func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 	timeRange, timescale := g.search.timeRange, g.search.index.Timescale
-	if timeRange.Kind != segment.KindAudio || g.isUnbounded || max(offset-g.ownOffset, g.ownOffset-offset) < maxAudioGapBytes ||
+	if timeRange.Kind != segment.KindAudio || g.isUnbounded || max(offset-g.ownOffset, g.ownOffset-offset) < container.SearchBytes ||
 		distanceTicks < timescale.ConvertToTicks(media.MaxInterleaveError) {
 		return false, nil
 	} else if timeRange.End < timeRange.Stream.Start || offset < min(g.ownOffset, timeRange.Stream.FirstPacketOffset) {
@@ -90,8 +88,8 @@ func (g *audioGap) isLong(offset, distanceTicks int64) (bool, error) {
 	duration, err := g.search.readTaggedDuration()
 	if duration == 0 && err == nil {
 		endsEarly, err := g.search.endsEarly()
-		if g.isUnbounded = !endsEarly; endsEarly && g.search.index.OnAssumedGap != nil {
-			g.search.index.OnAssumedGap()
+		if g.isUnbounded = !endsEarly; endsEarly && g.search.index.OnSearchLimit != nil {
+			g.search.index.OnSearchLimit(timeRange)
 		}
 		return endsEarly, err
 	}

@@ -9,9 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 )
 
-// MaxProbedCueBytes is the size up to which a probe calls FindLongCues.
-const MaxProbedCueBytes = maxScanBytes
-
 // damageStepBytes is the distance between the attempts to read on after an unreadable chunk.
 const damageStepBytes = 1 << 20
 
@@ -102,12 +99,11 @@ func scanReadableBlocks(
 
 // selectLongCues returns the blocks that subtitleSearch.addUnindexedBlocks does not reach from their ends.
 func selectLongCues(blocks, checkpoints []container.Sample) (cues []container.Sample) {
-	for index, block := range blocks {
+	for _, block := range blocks {
 		end := block.PTS + block.Duration
 		position, _ := slices.BinarySearchFunc(checkpoints[:len(checkpoints)-1], end,
 			func(checkpoint container.Sample, ticks int64) int { return cmp.Compare(checkpoint.PTS, ticks) })
-		distance, isOverlapped := checkpoints[position].Offset-block.Offset, index+1 < len(blocks) && blocks[index+1].PTS < end
-		if distance > maxScanBytes || distance > minScanBytes && isOverlapped {
+		if checkpoints[position].Offset-block.Offset > container.SearchBytes {
 			cues = append(cues, block)
 		}
 	}

@@ -26,8 +26,9 @@ type Index struct {
 	Tracks map[int]Track
 	// Gaps, if set, is shared by the jobs of the title version.
 	Gaps *GapCache `json:"-"`
-	// OnAssumedGap, if set, is called when a search ends on an assumption that only FindDisplacedAudio can check.
-	OnAssumedGap func() `json:"-"`
+	// OnSearchLimit, if set, is called when a search for audio or subtitles ends at its limit, and so assumes
+	// that the bytes beyond hold no block for timeRange. Only a read of those bytes can check that.
+	OnSearchLimit func(timeRange media.TimeRange) `json:"-"`
 }
 
 // Track describes one track.
@@ -68,7 +69,10 @@ func (i *Index) FindExcerpt(
 	if err != nil {
 		return nil, err
 	}
-	excerpt := &container.Excerpt{Samples: samples, Timescale: i.Timescale, PayloadOffset: flagsBytes, HasOutlier: search.hasOutlier}
+	excerpt := &container.Excerpt{
+		Samples: samples, NextKeyframe: search.nextKeyframe, HasOutlier: search.hasOutlier,
+		Timescale: i.Timescale, PayloadOffset: flagsBytes,
+	}
 	headerPage := track.HeaderPage
 	if track.PCM != nil {
 		if err := removeLacing(reader, excerpt); err != nil {

@@ -23,8 +23,9 @@ type trackSearch struct {
 	reader    *container.Reader
 	loadPage  container.PageLoader
 	timeRange media.TimeRange
-	// hasOutlier is container.Excerpt.HasOutlier.
-	hasOutlier bool
+	// hasOutlier and nextKeyframe are the fields of container.Excerpt.
+	hasOutlier   bool
+	nextKeyframe *container.Sample
 	// taggedDuration caches the result of readTaggedDuration.
 	taggedDuration *time.Duration
 }
@@ -65,7 +66,7 @@ func (s *trackSearch) bisectTrack(skipsDamage bool) (latest *container.Sample, o
 		var keyframe *container.Sample
 		cluster, err := searchCluster(s.reader, middle, high)
 		if err == nil && cluster.Offset < high {
-			keyframe, err = s.findKeyframe(cluster.Offset, cluster.Offset+maxAudioGapBytes)
+			keyframe, err = s.findKeyframe(cluster.Offset, cluster.Offset+container.SearchBytes)
 		}
 		switch {
 		case err != nil && problem.GetCode(err) != problem.SourceDamaged && !errors.Is(err, container.ErrUnsupported):
@@ -158,6 +159,7 @@ func (s *trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
 		return !isLong && gapErr == nil
 	})
 	repair.Flush()
+	s.nextKeyframe = selection.FindNextKeyframe()
 	if s.hasOutlier = repair.RepairCount > 0; errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {
 		// ffmpeg would skip to the next cluster, and the filters would hide the loss.
 		err = fmt.Errorf("%w: %s", container.ErrOverwritten, err.Error())

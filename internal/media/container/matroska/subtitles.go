@@ -17,10 +17,7 @@ import (
 
 const (
 	// subtitleMargin bounds the distance between a subtitle block and the other tracks' blocks of the same time.
-	subtitleMargin = time.Second
-	// minScanBytes and maxScanBytes bound the search before a time range in a track without cue points.
-	minScanBytes     = 32 << 20
-	maxScanBytes     = 256 << 20
+	subtitleMargin   = time.Second
 	maxSubtitleBytes = 1 << 20
 )
 
@@ -103,7 +100,10 @@ func (i *Index) findSubtitleExcerpt(
 			err = search.addIndexedBlocks(page, offset)
 		}
 	default:
-		err = search.addUnindexedBlocks(offset)
+		var isComplete bool
+		if isComplete, err = search.addUnindexedBlocks(offset); !isComplete && i.OnSearchLimit != nil {
+			i.OnSearchLimit(timeRange)
+		}
 		for _, cue := range track.Subtitles.LongCues {
 			if cue.PTS <= search.end && cue.PTS+cue.Duration > search.start {
 				search.samples = append(search.samples, cue)
@@ -172,20 +172,19 @@ func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
 	for _, cue := range needed {
 		if err == nil && !s.knownTimes[cue.PTS] {
 			err = s.addBlocksUntil(cue.Offset, cue.PTS, func(sample container.Sample) bool {
-				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < minScanBytes
+				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < container.SearchBytes
 			})
 		}
 	}
 	return err
 }
 
-// addUnindexedBlocks reads up to minScanBytes forwards from the cluster at offset.
-// It then reads backwards, until it has covered minScanBytes and found a block that precedes s.start.
-func (s *subtitleSearch) addUnindexedBlocks(offset int64) error {
-	err := s.addBlocksUntil(offset, s.end, func(sample container.Sample) bool { return sample.Offset-offset < minScanBytes })
-	isEarlier := func(sample container.Sample) bool { return sample.PTS < s.start }
-	for high := offset; err == nil && high > s.index.FirstCluster && offset-high < maxScanBytes &&
-		(offset-high < minScanBytes || !slices.ContainsFunc(s.samples, isEarlier)); {
+// addUnindexedBlocks reads up to container.SearchBytes in each direction from the cluster at offset.
+// It reports whether it has reached the first cluster.
+func (s *subtitleSearch) addUnindexedBlocks(offset int64) (isComplete bool, _ error) {
+	err := s.addBlocksUntil(offset, s.end, func(sample container.Sample) bool { return sample.Offset-offset < container.SearchBytes })
+	high := offset
+	for err == nil && high > s.index.FirstCluster && offset-high < container.SearchBytes {
 		var cluster container.Sample
 		if cluster, err = s.index.findClusterBefore(s.reader, high, offset-high); err == nil {
 			s.reader.PlanReads(container.Sample{Offset: cluster.Offset, Size: high - cluster.Offset})
@@ -193,5 +192,5 @@ func (s *subtitleSearch) addUnindexedBlocks(offset int64) error {
 		}
 		high = cluster.Offset
 	}
-	return err
+	return high <= s.index.FirstCluster, err
 }

@@ -40,13 +40,17 @@ func (i Index) FindExcerpt(
 	if err != nil {
 		return nil, err
 	}
-	samples, err := track.selectSamples(loadPage, timeRange)
+	selection, err := track.selectSamples(loadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}
+	samples := selection.GetSamples()
 	reader.PlanReads(samples...)
 	muxer := newMuxer(header, samples)
-	return &container.Excerpt{Samples: samples, Timescale: track.Timescale, Muxer: muxer, TickOffset: muxer.tickOffset}, nil
+	return &container.Excerpt{
+		Samples: samples, NextKeyframe: selection.FindNextKeyframe(),
+		Timescale: track.Timescale, Muxer: muxer, TickOffset: muxer.tickOffset,
+	}, nil
 }
 
 // ListPages implements container.Index.
@@ -61,8 +65,8 @@ func (t Track) findPage(instant time.Duration) int {
 	return max(laterPage-1, 0)
 }
 
-func (t Track) selectSamples(loadPage container.PageLoader, timeRange media.TimeRange) ([]container.Sample, error) {
-	selection := container.Selection{
+func (t Track) selectSamples(loadPage container.PageLoader, timeRange media.TimeRange) (*container.Selection, error) {
+	selection := &container.Selection{
 		Start: t.Timescale.ConvertToTicks(timeRange.Start), End: t.Timescale.ConvertToTicks(timeRange.End),
 	}
 	for number := t.findPage(timeRange.Start); number < len(t.PageStarts); number++ {
@@ -72,11 +76,11 @@ func (t Track) selectSamples(loadPage container.PageLoader, timeRange media.Time
 		}
 		for sample := range container.DecodeSamples(page) {
 			if sample.PTS += t.Shift; !selection.AddSample(sample) {
-				return selection.GetSamples(), nil
+				return selection, nil
 			}
 		}
 	}
-	return selection.GetSamples(), nil
+	return selection, nil
 }
 
 // fieldOrders maps the payload of a fiel box to the field that is displayed first.

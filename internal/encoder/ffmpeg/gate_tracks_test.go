@@ -1,0 +1,88 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
+)
+
+var firstSubtitleTrack = segment.NewTrack(segment.KindSubtitles, 0)
+
+func (title *testTitle) playCues(t *testing.T, index int) string {
+	return string(title.playSegment(t, firstSubtitleTrack, index))
+}
+
+func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
+	t.Parallel()
+	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
+	const text = "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"
+	// The video has 11.5 MB for each second.
+	title := probeTitle(t, runFFmpeg(t, nil, "-f lavfi -i color=s=640x480:r=25:d=12 -i %s -c:v rawvideo -c:s copy -f matroska -",
+		writeTemporaryFile(t, "a.srt", []byte(text))))
+	file, scans, err := title.buildSegment(t, firstSubtitleTrack, 0)
+	require.NoError(t, err)
+	require.Contains(t, string(file), longCue)
+	require.Empty(t, scans.started, "the search has reached the start of the source")
+	require.Contains(t, title.playCues(t, 4), longCue)
+	require.NotContains(t, title.playCues(t, 5), "long")
+
+	file, scans, err = title.indexSource(t).buildSegment(t, firstSubtitleTrack, 4)
+	require.NoError(t, err)
+	require.Contains(t, string(file), longCue)
+	require.Empty(t, scans.started)
+}
+
+func TestLongCaptionOfALargePaddedTrackIsInAllItsSegments(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateLongCaption(t, true, "-s 640x400 -c:v rawvideo -pix_fmt uyvy422"))
+	for _, index := range []int{1, 74, 37} {
+		require.Contains(t, title.playCues(t, index), "00:00:01.000 --> 00:02:30.000\nOO\n", "segment %d", index)
+	}
+	require.NotContains(t, title.playCues(t, 76), "OO")
+}
+
+func TestCaptionsKeepADistantChangeOfTheirMode(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateCaptionRows(t, map[int]string{1: "9425", 3: "9426"}, "800x576"))
+	require.Equal(t, 3, countCaptionRows(title.playCues(t, 48)))
+}
+
+func TestLongPauseBetweenCaptionsScansOnlyEarlierPackets(t *testing.T) {
+	t.Parallel()
+	commands := map[int]string{5: "9425 94ad 9470 4f4f", 10: "942c", 15: "9420 9452 4f4f 942f", 20: "942c",
+		755: "9420 9452 4f4f 942c 942f", 770: "942c"}
+	text := []byte("Scenarist_SCC V1.0\n\n")
+	for index := range 5 * 158 {
+		text = fmt.Appendf(text, "00:%02d:%02d:%02d\t%s\n\n", index/300, index/5%60, index%5*6, cmp.Or(commands[index], "8080"))
+	}
+	title := probeTitle(t, generateFile(t, "mov", "-f lavfi -i color=s=640x400:r=1:d=160 -i %s -map 0 -map 1 -c:s copy "+
+		"-c:v rawvideo -pix_fmt uyvy422 -max_interleave_delta 0", writeTemporaryFile(t, "a.scc", text)))
+	for index, expectedScanCount := range map[int]int{3: 0, 74: 1} {
+		file, scans, err := title.buildSegment(t, firstSubtitleTrack, index)
+		require.NoError(t, err)
+		require.NotContains(t, string(file), "00:00:03")
+		require.Equal(t, expectedScanCount, scans.scanCount, "segment %d", index)
+	}
+}
+
+func TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, removeDurationTags(generateDisplacedAudio(t, 450)))
+	require.Greater(t, slices.Max(decodeSamples(t, title.playSegment(t, firstAudioTrack, 195))), float32(0.05))
+}
+
+func TestSilenceAfterShortMatroskaAudioWithoutATagNeedsEveryPacket(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, removeDurationTags(
+		generateFile(t, "mkv", "-f lavfi -i color=s=480x360:r=1:d=400 -f lavfi -i sine=d=9 -c:v rawvideo -c:a flac")))
+	file, scans, err := title.buildSegment(t, firstAudioTrack, 190)
+	require.NoError(t, err)
+	require.Equal(t, title.Manifest.Duration, scans.waits[0].Until)
+	require.Less(t, slices.Max(decodeSamples(t, file)), float32(0.01))
+	requireRefusal(t, title.loseMiddleChunk(), firstAudioTrack, 190)
+}
