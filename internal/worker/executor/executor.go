@@ -21,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -116,6 +117,7 @@ type Executor struct {
 	remuxBudget     *fairshare.Semaphore[string]
 	audits          *auditRegistry
 	publishQueue    *semaphore.Weighted
+	digestOffers    *semaphore.Weighted
 	publishes       sync.WaitGroup
 	publishContext  context.Context
 	cancelPublishes context.CancelFunc
@@ -128,6 +130,7 @@ func New(config Config) *Executor {
 		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
 		remuxBudget:    fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
 		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
+		digestOffers:   semaphore.NewWeighted(maxDigestOfferCount),
 		publishContext: publishContext, cancelPublishes: cancel, audits: newAuditRegistry(),
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
@@ -171,6 +174,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	}
 	defer file.Close()
 	task.file = e.guard.TrackFile(title, file)
+	ctx = sealed.WithDigestStore(ctx, digestStore{e, title, task.Track == segment.TrackManifest})
 	if task.mayReadFromPeers() {
 		ctx = source.MarkDeferrable(ctx)
 	}

@@ -1,0 +1,57 @@
+package executor
+
+import (
+	"context"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const (
+	// digestLoadTimeout is about the time in which workers authenticate a chunk without its record.
+	digestLoadTimeout = 200 * time.Millisecond
+	// maxDigestOfferCount bounds the publishes of digest records that no task waits for.
+	maxDigestOfferCount = 16
+)
+
+// digestStore implements sealed.DigestStore. Its records are sealed under the source key, so they need no segment key.
+type digestStore struct {
+	*Executor
+	title segment.TitleRef
+	// isProbe defers offers, so that a version whose probe fails stores nothing.
+	isProbe bool
+}
+
+func (s digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
+	load := func(ctx context.Context, key cacheKey) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), digestLoadTimeout)
+		defer cancel()
+		object, err := s.config.Store.Get(ctx, key.Key)
+		return object.Data, err
+	}
+	key := cacheKey{Key: s.title.Key(segment.TrackBlockDigests, number)}
+	record, _ := s.indexPages.Get(ctx, key, otter.LoaderFunc[cacheKey, []byte](load))
+	return record
+}
+
+func (s digestStore) SaveRecord(ctx context.Context, number uint32, record []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	_, _, err := s.config.Store.PublishContent(ctx, s.title.Key(segment.TrackBlockDigests, number),
+		storeclient.Content{Data: record, IsDeferrable: true, UsesCoordinator: true})
+	return err
+}
+
+func (s digestStore) OfferRecord(number uint32, record []byte) bool {
+	if s.isProbe || !s.digestOffers.TryAcquire(1) {
+		return false
+	}
+	go func() {
+		defer s.digestOffers.Release(1)
+		_ = s.SaveRecord(s.publishContext, number, record) // Without the record, the next worker reads the chunk.
+	}()
+	return true
+}
