@@ -8,6 +8,9 @@ PREFIX ?= /usr/local
 DEMO_DIRECTORY ?= .demo
 DEMO_LISTEN ?= 127.0.0.1:8080
 TEST_FLAGS ?=
+RESULTS_DIRECTORY ?= test-results
+# The seed of the property tests. With 0, each run draws another.
+export RAPID_SEED ?= 1
 
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 GOTESTSUM := .tools/$(GOTESTSUM_VERSION)/gotestsum
@@ -15,11 +18,13 @@ export VERSION_FLAG = -X github.com/dimora/playhead/internal/buildinfo.version=$
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "$(VERSION_FLAG)"
 NODE_MODULES := web/node_modules/.package-lock.json
 HLS_MODULE := web/assets/vendor/hls.js
+CONCURRENT_PACKAGES := ./client $(addprefix ./internal/,gateway/... worker/... source/... store store/data/... store/storeclient \
+	store/transport/... store/metadata/consensus store/metadata/watch scheduler scheduler/schedulerclient rpc/... provenance hedge fairshare)
 
 # Debian installs nginx in /usr/sbin, which only root has in its PATH.
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 
-.PHONY: build encoder install demo demo-build demo-programs precompile test lint dist
+.PHONY: build encoder install demo demo-build demo-programs precompile test race lint dist
 
 build: $(HLS_MODULE) encoder
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -38,8 +43,13 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 # gotestsum ends with every skipped or failed test and its cause.
 test: $(HLS_MODULE) $(GOTESTSUM) encoder
 	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
-	$(GOTESTSUM) --format-hide-empty-pkg -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
-	$(GOTESTSUM) --format testname -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
+	$(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/packages.json -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
+	$(GOTESTSUM) --format testname --jsonfile $(RESULTS_DIRECTORY)/e2e.json -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
+
+# The saturation tests measure throughput, which the race detector divides by about ten.
+race: $(HLS_MODULE) $(GOTESTSUM)
+	$(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/race.json -- -race -skip TestSaturated $(CONCURRENT_PACKAGES)
+	$(GOTESTSUM) --jsonfile $(RESULTS_DIRECTORY)/race-e2e.json -- -race -count=1 -run TestClusterUnderLoadHasNoDataRace ./e2e
 
 lint: $(GOLANGCI_LINT) $(NODE_MODULES) encoder
 	scripts/install-programs.sh shellcheck ruff

@@ -32,6 +32,9 @@ const (
 // Paths of the programs under test.
 var playheadPath, benchPath string
 
+// buildFlags are passed to "go build" for those programs.
+var buildFlags []string
+
 func TestMain(m *testing.M) {
 	_ = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresPerTest, 1)))
 	os.Exit(buildAndRun(m))
@@ -44,7 +47,8 @@ func buildAndRun(m *testing.M) int {
 		return 1
 	}
 	defer os.RemoveAll(directory)
-	if output, err := exec.Command("go", "build", "-o", directory, "../cmd/...").CombinedOutput(); err != nil {
+	arguments := slices.Concat([]string{"build"}, buildFlags, []string{"-o", directory, "../cmd/..."})
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "go build: %v\n%s", err, output)
 		return 1
 	}
