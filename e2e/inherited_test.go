@@ -3,7 +3,9 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +33,6 @@ func TestUnrepeatedParameterSetsOfALargeTitle(t *testing.T) {
 
 	for _, id := range []string{"clear.mp4", "age.playhead", "gcm.playhead"} {
 		title := getTitle(id)
-		require.Nil(t, title.Original)
 		for _, index := range []int{splice.End - 1, splice.Start} {
 			track := title.Renditions[0]
 			file := slices.Concat(fetchURL(track.InitURL).Body, fetchURL(track.FormatSegmentURL(index)).Body)
@@ -44,7 +45,7 @@ func TestRemuxOfASupersededVersionIsGone(t *testing.T) {
 	t.Parallel()
 	const start, gopCount = 40, 60
 	for name, testCase := range map[string]struct{ repeatCount, index int }{
-		"the audit finds the change": {1, gopCount - 1},
+		"the scan finds the change":  {1, gopCount - 1},
 		"the remux finds the change": {0, start - 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,4 +81,21 @@ func TestRemuxOfASupersededVersionIsGone(t *testing.T) {
 			require.True(t, splice.MatchesGOP(t, gopCount-1, file))
 		})
 	}
+}
+
+func TestSeekIntoALongSubtitleWithoutCuePoints(t *testing.T) {
+	t.Parallel()
+	source, cues := t.TempDir(), filepath.Join(t.TempDir(), "cues.srt")
+	const text = "1\n00:00:01,000 --> 00:00:11,000\nlong\n\n2\n00:00:07,000 --> 00:00:08,000\nshort\n"
+	require.NoError(t, os.WriteFile(cues, []byte(text), 0o600))
+	requirePrograms(t, "mkvmerge")
+	video := filepath.Join(t.TempDir(), "video.mkv") // It has 11.5 MB for each second.
+	runProgram(t, "ffmpeg", append(strings.Fields("-nostdin -v error -f lavfi -i color=s=640x480:r=25:d=14 -c:v rawvideo"), video)...)
+	runProgram(t, "mkvmerge", "-o", filepath.Join(source, "film.mkv"), video, "--cues", "0:none", cues)
+	gateway := &client.Client{BaseURL: startCluster(t, source).Gateways[0]}
+	title, err := gateway.GetTitle(t.Context(), "film.mkv")
+	require.NoError(t, err)
+	segment, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: title.SubtitleTracks[0].FormatSegmentURL(5)})
+	require.NoError(t, err)
+	require.Contains(t, string(segment.Data), "long")
 }

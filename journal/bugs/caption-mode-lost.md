@@ -17,3 +17,5 @@ the title gets a new version, whose full probe stores those changes.
 `TestCaptionsKeepADistantChangeOfTheirMode` is expected to fail.
 
 **Test.** `TestRollUpCaptionsWithOneModeCommandKeepTheirRows`, `TestAuditFindsADistantChangeOfTheCaptionMode`.
+
+**Closed** by [the publish gate](../publish-gate.md): the job waits for a scan of the earlier packets, and is refused past a missing chunk. `TestCaptionsKeepADistantChangeOfTheirMode` passes.

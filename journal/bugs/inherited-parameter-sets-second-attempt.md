@@ -57,3 +57,5 @@ A held seek still misses P4 on a slow source, and in a container without an inde
 `TestRecordOfAnAuditDoesNotReplaceThePacketAudit`, `TestRemuxOfASupersededVersionIsGone`. Expected to fail: `inherited_pps_before_audit`,
 `inherited_pps_between_keyframes`, `held_seek_waits_for_audit`, `TestSeekPastAChangeInAMissingChunk`,
 `TestUnchangedInBandSetsPlayPastAMissingChunk`.
+
+**Closed** by [the publish gate](../publish-gate.md): for sets in keyframes, and for every title that is read whole. The splice candidates and the bisection are deleted. The rest is among the known issues.

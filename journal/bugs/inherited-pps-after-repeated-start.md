@@ -13,3 +13,5 @@
   ordinary titles: a wait for the audit, or a second ffmpeg process in each job that copies its first keyframe.
 - **Tests:** `TestAuditOfAnUnindexedSourceFindsAChangeAfterARepeatedStart`. `TestOrdinarySeekDoesNotWaitForTheAudit` now expects an audit of `repeated.flv`, and still no wait.
   `TestUnindexedSeekAfterARepeatedStartIsRightBeforeTheAudit` is expected to fail.
+
+**Closed** by [the publish gate](../publish-gate.md): each job copies its first keyframe, and waits for a scan if that lacks its sets. `TestSeekPastAnUnreadKeyframeWithOtherSetsHasRightFrames` covers it.

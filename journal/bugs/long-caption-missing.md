@@ -21,3 +21,5 @@ whose full probe stores the span of each such caption. A pause without text keep
 **Test.** `TestCaptionOfOver32SecondsIsInAllItsSegments`, `TestAuditFindsALongCaptionOfALargePaddedTrack`, `TestAuditPassesALongPauseBetweenCaptions`.
 A tester (a model) found that the first fix read too far in roll-up and paint-on mode,
 and so failed 115 s from a missing chunk: `TestRollingAndPaintedCaptionsNeedNoDistantChunk`.
+
+**Closed** by [the publish gate](../publish-gate.md): the job waits for a scan. A search now always covers 32 s, so only longer pauses need one. `TestLongCaptionOfALargePaddedTrackIsInAllItsSegments` passes.

@@ -21,3 +21,5 @@ sign of a long subtitle, so the wait could not be narrowed, and it was removed.
 
 **Test.** TestLongSubtitleWithoutCuePointsInALargeSource. TestBoundedSearchesOfALargeSourceAreWarnings no longer expects a warning for 41 MB, which the probe now scans.
 `matroska_long_subtitle_before_audit` is expected to fail.
+
+**Closed** by [the publish gate](../publish-gate.md): the track waits after all, since a late subtitle is better than a wrong one, and `playhead index` removes the wait. `TestSeekIntoALongSubtitleWithoutCuePoints` covers it.

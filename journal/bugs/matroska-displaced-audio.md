@@ -33,3 +33,5 @@ Only the probe could record the gap beforehand, and it would have to read every 
 
 **Tests.** `TestAuditFindsDisplacedShortMatroskaAudioWithoutATag`, `TestAuditPassesShortMatroskaAudioWithoutATag`, `TestDisplacedMatroskaAudioIsNotSilent`, `TestMatroskaAudioGapIsReadOnce`, `TestShortMatroskaAudioNeedsNoFullRead`, `TestShortMatroskaAudioWithoutATagNeedsNoFullRead`.
 `TestMatroskaAudioGapPlaysAroundAMissingChunk` and `TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent` are expected to fail.
+
+**Closed** by [the publish gate](../publish-gate.md): silence in a track without a tag waits for a scan of all packets. `TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent` passes.

@@ -3,6 +3,7 @@
 
 The control has closed GOPs, which are copied.
 """
+
 import os
 import time
 
@@ -11,10 +12,26 @@ from source_support import IS_CONTROL, Cluster, SetupError, create_video, run_re
 
 def reproduce():
     os.mkdir("archive")
-    create_video("archive/film.mkv", 70, [
-        "-an", "-b:v", "4M", "-maxrate", "4M", "-bufsize", "4M", "-forced-idr", "1", "-force_key_frames", "0,2,4,6,68.5",
-        "-x264-params", f"keyint=202:scenecut=0:bframes=3:b-adapt=0:open-gop={int(not IS_CONTROL)}",
-    ], "testsrc2=size=1920x1080:rate=25")
+    create_video(
+        "archive/film.mkv",
+        70,
+        [
+            "-an",
+            "-b:v",
+            "4M",
+            "-maxrate",
+            "4M",
+            "-bufsize",
+            "4M",
+            "-forced-idr",
+            "1",
+            "-force_key_frames",
+            "0,2,4,6,68.5",
+            "-x264-params",
+            f"keyint=202:scenecut=0:bframes=3:b-adapt=0:open-gop={int(not IS_CONTROL)}",
+        ],
+        "testsrc2=size=1920x1080:rate=25",
+    )
     with Cluster("archive", "data", "--workers", 4, "--worker-slots", 1, "--encode-threads", 1) as cluster:
         original = cluster.get_title("film.mkv")[1].get("original")
         if not original:

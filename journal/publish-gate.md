@@ -1,0 +1,45 @@
+# One publish gate
+
+## Problem
+At c36299b six known wrong answers had one cause: a segment was published while its job still assumed something about unread bytes, and a
+background audit corrected that later. The assumptions were parameter sets in an earlier keyframe (with and without an index), a long Matroska subtitle,
+displaced Matroska audio, a long CEA-608 caption and a distant caption mode. Each earlier fix had added a heuristic that guessed when to wait, and testers
+(models) found the next file that it missed. Random access ended with six mechanisms and eleven size thresholds from 8 to 256 MiB.
+
+The audits also cost every title something. A first play sent one request for each keyframe, whether or not anybody sought.
+
+## Design
+A job tells its gate what it assumes, as a scan kind and a media time. The gate starts that scan at once. Before each output, `decidePublication` waits
+until the scan has covered the time, and then publishes, refuses, or has the job repeated with what the scan found. [docs/media.md](../docs/media.md#scans-and-the-publish-gate) lists the assumptions.
+
+## Options
+A prototype gave these times for the first seek in a 2 h MP4 of 1.9 GB, with 2 s GOPs, in GCM chunks behind 30 ms of latency, on one single-core worker:
+
+| Wait for | Seek to 50% | Seek to 90% | MB read at 50% | |
+|---|---|---|---|---|
+| Nothing | 0.5-0.6 s | 0.6-0.7 s | 52 | Wrong frames |
+| Keyframe heads, before encoding | 1.5-1.6 s | 1.4-1.6 s | 94 | |
+| Keyframe heads, before publishing | 0.8-1.0 s | 1.3-1.5 s | 77 | Chosen |
+| Every packet | 9.2-9.3 s | | 2,120 | Chosen only within the read budget, and for a reason |
+
+| Question | Options | Choice |
+|---|---|---|
+| The read budget | 32 MiB would give sources of 32 to 64 MiB the sampling errors of large ones. 128 MiB doubles the worst probe | 64 MiB, which four of the thresholds already had |
+| A source within the budget | Its jobs wait for a packet scan, or its probe reads it whole | The probe: a few large requests, and no version is superseded |
+| How linear play advances the scan | Infer it from the ready segments, or let each job report the GOPs that it has read | Reports. A ready segment whose keyframe has its own sets proves nothing about earlier ones |
+| When a job reports | At each output, or before its encode | Before: the first three segments are encoded at once, and would otherwise wait for each other |
+| Where a report ends | The last frame plus a nominal duration, or the next keyframe | The next keyframe, which the sample selection has already seen. With a variable rate the former can claim an unread keyframe |
+| The keyframe of a container without an index | Trust a sample of the probe, parse each container, or copy the first keyframe of the job's own input | A second ffmpeg process copies it, beside the encode. MPEG-TS keeps its watcher of reads, which is free |
+| Scans that restart at time 0 | One for each need makes linear play quadratic | The job asks for the next power of two, and waits only for its own need |
+| H.264 that does not parse with the known sets | Each job bisects the keyframes, or waits for every earlier packet | The wait. It deletes the bisection, and also covers HEVC. Real damage in a large title is now reported only after that scan |
+| A missing chunk | Refuse every later seek, or trust it | Refuse if the title was read whole or has in-band sets. Otherwise trust it, as the bytes between keyframes are |
+
+`remux.MaxFullyInspectedBytes` (8 MiB) stays. It does not bound an assumption, since each remux checks its own packets. It decides whether an uncopyable
+segment costs the whole original or one replacement, and the budget would take originals from titles of 8 to 64 MiB.
+
+## What cannot be known
+A parameter set or an orientation message between keyframes is visible only to a read of every earlier packet, and one in a lost chunk to nobody:
+`TestReadableBytesDoNotShowAChangeInAMissingChunk` builds two valid files that differ only there. These stay open for titles over the budget that are not indexed.
+Closing the lost chunk has a price: a title that is read whole while a chunk is missing refuses its later segments, although nearly all such titles are ordinary.
+
+## Cost
