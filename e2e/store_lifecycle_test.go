@@ -118,7 +118,8 @@ func TestRunningGatewayServesARestoredStore(t *testing.T) {
 
 	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "film.mp4")
 	repeatedPath, _ := fetchCurrentSegment(t, cluster, "film.mp4", 0)
-	require.Equal(t, undonePath, repeatedPath)
+	require.NotEqual(t, undonePath, repeatedPath)
+	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, cluster.Gateways[0]+undonePath, nil).Status)
 }
 
 func TestRemovalAndRetentionPolicySurviveARestart(t *testing.T) {

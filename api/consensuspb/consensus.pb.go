@@ -34,6 +34,8 @@ const (
 	Refusal_EXPELLED Refusal_Cause = 4
 	// The poll comes from a used data directory at a new address, and the member still runs at its recorded one.
 	Refusal_DUPLICATE Refusal_Cause = 5
+	// The running store has removed the node, which runs in another history without a declared restore.
+	Refusal_UNDECLARED_COPY Refusal_Cause = 6
 )
 
 // Enum value maps for Refusal_Cause.
@@ -45,6 +47,7 @@ var (
 		3: "SUPERSEDED",
 		4: "EXPELLED",
 		5: "DUPLICATE",
+		6: "UNDECLARED_COPY",
 	}
 	Refusal_Cause_value = map[string]int32{
 		"NONE":             0,
@@ -53,6 +56,7 @@ var (
 		"SUPERSEDED":       3,
 		"EXPELLED":         4,
 		"DUPLICATE":        5,
+		"UNDECLARED_COPY":  6,
 	}
 )
 
@@ -80,7 +84,7 @@ func (x Refusal_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Cause.Descriptor instead.
 func (Refusal_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9, 0}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type StreamEnd struct {
@@ -185,13 +189,17 @@ type Message struct {
 	//	*Message_Refusal
 	//	*Message_RemovalNotice
 	Body isMessage_Body `protobuf_oneof:"body"`
-	// The fields of the model.Position of the sender's index.
+	// The fields of the model.Position of the sender's index, or of its log if the index is behind that.
 	AppliedIndex uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	EpochId      uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	SpanId       uint64 `protobuf:"fixed64,14,opt,name=span_id,json=spanId,proto3" json:"span_id,omitempty"`
 	// The commit index on the sender's disk. A message without a body only reports these two.
 	SyncedCommit uint64 `protobuf:"varint,16,opt,name=synced_commit,json=syncedCommit,proto3" json:"synced_commit,omitempty"`
 	// The highest commit index that the sender knows to be on the disks of a majority.
-	StableIndex   uint64 `protobuf:"varint,17,opt,name=stable_index,json=stableIndex,proto3" json:"stable_index,omitempty"`
+	StableIndex uint64 `protobuf:"varint,17,opt,name=stable_index,json=stableIndex,proto3" json:"stable_index,omitempty"`
+	// Set until the sender has applied the epoch that follows a restore.
+	Restore *Restore `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The sender's latest segment.Epoch, if an operator has declared the restore that began it.
+	DeclaredEpoch uint32 `protobuf:"fixed32,21,opt,name=declared_epoch,json=declaredEpoch,proto3" json:"declared_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,9 +353,9 @@ func (x *Message) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *Message) GetEpochId() uint64 {
+func (x *Message) GetSpanId() uint64 {
 	if x != nil {
-		return x.EpochId
+		return x.SpanId
 	}
 	return 0
 }
@@ -362,6 +370,20 @@ func (x *Message) GetSyncedCommit() uint64 {
 func (x *Message) GetStableIndex() uint64 {
 	if x != nil {
 		return x.StableIndex
+	}
+	return 0
+}
+
+func (x *Message) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *Message) GetDeclaredEpoch() uint32 {
+	if x != nil {
+		return x.DeclaredEpoch
 	}
 	return 0
 }
@@ -413,6 +435,67 @@ func (*Message_Refusal) isMessage_Body() {}
 
 func (*Message_RemovalNotice) isMessage_Body() {}
 
+// Restore is a raftlog.Restore.
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	IsDeclared    bool                   `protobuf:"varint,3,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Restore) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Restore) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Restore) GetIsDeclared() bool {
+	if x != nil {
+		return x.IsDeclared
+	}
+	return false
+}
+
 // Position identifies a log entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -424,7 +507,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +519,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +532,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -490,7 +573,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +585,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +598,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Poll) GetRound() uint64 {
@@ -593,13 +676,15 @@ type PollReply struct {
 	// The nodes that the sender's index records as lost, and as removed.
 	CommittedLostNodes uint32 `protobuf:"varint,15,opt,name=committed_lost_nodes,json=committedLostNodes,proto3" json:"committed_lost_nodes,omitempty"`
 	RemovedNodes       uint32 `protobuf:"varint,16,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The storage.Origin of the sender's directory.
+	Origin        uint32 `protobuf:"varint,17,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +696,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +709,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PollReply) GetPollNonce() uint64 {
@@ -739,6 +824,13 @@ func (x *PollReply) GetRemovedNodes() uint32 {
 	return 0
 }
 
+func (x *PollReply) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 type LogSlice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry before the slice. Unset if the requested entries were compacted.
@@ -751,7 +843,7 @@ type LogSlice struct {
 
 func (x *LogSlice) Reset() {
 	*x = LogSlice{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +855,7 @@ func (x *LogSlice) String() string {
 func (*LogSlice) ProtoMessage() {}
 
 func (x *LogSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +868,7 @@ func (x *LogSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSlice.ProtoReflect.Descriptor instead.
 func (*LogSlice) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogSlice) GetPrevious() *Position {
@@ -804,7 +896,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +908,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +921,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRequest) GetSnapshotId() uint64 {
@@ -862,7 +954,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +966,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +979,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotChunk) GetRequest() *SnapshotRequest {
@@ -936,7 +1028,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1040,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1053,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetRefusedNonce() uint64 {
@@ -990,7 +1082,7 @@ type RemovalNotice struct {
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1094,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1107,7 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemovalNotice) GetIsReply() bool {
@@ -1039,7 +1131,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xe9\x05\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xc8\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -1057,11 +1149,19 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\v \x01(\v2$.playhead.consensus.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12:\n" +
 	"\arefusal\x18\f \x01(\v2\x1e.playhead.consensus.v1.RefusalH\x00R\arefusal\x12M\n" +
 	"\x0eremoval_notice\x18\x0f \x01(\v2$.playhead.consensus.v1.RemovalNoticeH\x00R\rremovalNotice\x12#\n" +
-	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x19\n" +
-	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x12#\n" +
+	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x17\n" +
+	"\aspan_id\x18\x0e \x01(\x06R\x06spanId\x12#\n" +
 	"\rsynced_commit\x18\x10 \x01(\x04R\fsyncedCommit\x12!\n" +
-	"\fstable_index\x18\x11 \x01(\x04R\vstableIndexB\x06\n" +
-	"\x04body\"4\n" +
+	"\fstable_index\x18\x11 \x01(\x04R\vstableIndex\x128\n" +
+	"\arestore\x18\x14 \x01(\v2\x1e.playhead.consensus.v1.RestoreR\arestore\x12%\n" +
+	"\x0edeclared_epoch\x18\x15 \x01(\aR\rdeclaredEpochB\x06\n" +
+	"\x04body\"l\n" +
+	"\aRestore\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1f\n" +
+	"\vis_declared\x18\x03 \x01(\bR\n" +
+	"isDeclared\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9b\x02\n" +
@@ -1073,7 +1173,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
 	"fetchAfter\x12!\n" +
 	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
-	"\bis_blank\x18\a \x01(\bR\aisBlankJ\x04\b\b\x10\t\"\xd3\x04\n" +
+	"\bis_blank\x18\a \x01(\bR\aisBlankJ\x04\b\b\x10\t\"\xeb\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -1094,7 +1194,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\taddresses\x18\r \x03(\tR\taddresses\x12\x19\n" +
 	"\bis_blank\x18\x0e \x01(\bR\aisBlank\x120\n" +
 	"\x14committed_lost_nodes\x18\x0f \x01(\rR\x12committedLostNodes\x12#\n" +
-	"\rremoved_nodes\x18\x10 \x01(\rR\fremovedNodes\"a\n" +
+	"\rremoved_nodes\x18\x10 \x01(\rR\fremovedNodes\x12\x16\n" +
+	"\x06origin\x18\x11 \x01(\rR\x06origin\"a\n" +
 	"\bLogSlice\x12;\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1f.playhead.consensus.v1.PositionR\bprevious\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"J\n" +
@@ -1109,10 +1210,10 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\xd5\x01\n" +
+	"nextCursor\"\xea\x01\n" +
 	"\aRefusal\x12#\n" +
 	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce\x12:\n" +
-	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"i\n" +
+	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"~\n" +
 	"\x05Cause\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x13\n" +
 	"\x0fFOREIGN_CLUSTER\x10\x01\x12\x14\n" +
@@ -1120,7 +1221,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x03\x12\f\n" +
 	"\bEXPELLED\x10\x04\x12\r\n" +
-	"\tDUPLICATE\x10\x05\"H\n" +
+	"\tDUPLICATE\x10\x05\x12\x13\n" +
+	"\x0fUNDECLARED_COPY\x10\x06\"H\n" +
 	"\rRemovalNotice\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses2m\n" +
@@ -1140,42 +1242,44 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(Refusal_Cause)(0),      // 0: playhead.consensus.v1.Refusal.Cause
 	(*StreamEnd)(nil),       // 1: playhead.consensus.v1.StreamEnd
 	(*MessageBatch)(nil),    // 2: playhead.consensus.v1.MessageBatch
 	(*Message)(nil),         // 3: playhead.consensus.v1.Message
-	(*Position)(nil),        // 4: playhead.consensus.v1.Position
-	(*Poll)(nil),            // 5: playhead.consensus.v1.Poll
-	(*PollReply)(nil),       // 6: playhead.consensus.v1.PollReply
-	(*LogSlice)(nil),        // 7: playhead.consensus.v1.LogSlice
-	(*SnapshotRequest)(nil), // 8: playhead.consensus.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 9: playhead.consensus.v1.SnapshotChunk
-	(*Refusal)(nil),         // 10: playhead.consensus.v1.Refusal
-	(*RemovalNotice)(nil),   // 11: playhead.consensus.v1.RemovalNotice
+	(*Restore)(nil),         // 4: playhead.consensus.v1.Restore
+	(*Position)(nil),        // 5: playhead.consensus.v1.Position
+	(*Poll)(nil),            // 6: playhead.consensus.v1.Poll
+	(*PollReply)(nil),       // 7: playhead.consensus.v1.PollReply
+	(*LogSlice)(nil),        // 8: playhead.consensus.v1.LogSlice
+	(*SnapshotRequest)(nil), // 9: playhead.consensus.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),   // 10: playhead.consensus.v1.SnapshotChunk
+	(*Refusal)(nil),         // 11: playhead.consensus.v1.Refusal
+	(*RemovalNotice)(nil),   // 12: playhead.consensus.v1.RemovalNotice
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: playhead.consensus.v1.MessageBatch.messages:type_name -> playhead.consensus.v1.Message
-	5,  // 1: playhead.consensus.v1.Message.poll:type_name -> playhead.consensus.v1.Poll
-	6,  // 2: playhead.consensus.v1.Message.poll_reply:type_name -> playhead.consensus.v1.PollReply
-	8,  // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
-	9,  // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
-	10, // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
-	11, // 6: playhead.consensus.v1.Message.removal_notice:type_name -> playhead.consensus.v1.RemovalNotice
-	4,  // 7: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
-	4,  // 8: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
-	7,  // 9: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
-	4,  // 10: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
-	8,  // 11: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
-	0,  // 12: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
-	2,  // 13: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
-	1,  // 14: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 1: playhead.consensus.v1.Message.poll:type_name -> playhead.consensus.v1.Poll
+	7,  // 2: playhead.consensus.v1.Message.poll_reply:type_name -> playhead.consensus.v1.PollReply
+	9,  // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
+	10, // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
+	11, // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
+	12, // 6: playhead.consensus.v1.Message.removal_notice:type_name -> playhead.consensus.v1.RemovalNotice
+	4,  // 7: playhead.consensus.v1.Message.restore:type_name -> playhead.consensus.v1.Restore
+	5,  // 8: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
+	5,  // 9: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
+	8,  // 10: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
+	5,  // 11: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
+	9,  // 12: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
+	0,  // 13: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
+	2,  // 14: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
+	1,  // 15: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1198,7 +1302,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -153,7 +153,10 @@ type Content struct {
 	Size   uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The SHA-256 of data, if that is not the whole segment.
-	RangeDigest   []byte `protobuf:"bytes,4,opt,name=range_digest,json=rangeDigest,proto3" json:"range_digest,omitempty"`
+	RangeDigest []byte `protobuf:"bytes,4,opt,name=range_digest,json=rangeDigest,proto3" json:"range_digest,omitempty"`
+	// The segment.EpochRange of the segment.
+	FirstEpoch    uint32 `protobuf:"fixed32,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	LastEpoch     uint32 `protobuf:"fixed32,6,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +217,20 @@ func (x *Content) GetRangeDigest() []byte {
 		return x.RangeDigest
 	}
 	return nil
+}
+
+func (x *Content) GetFirstEpoch() uint32 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Content) GetLastEpoch() uint32 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
 }
 
 type PingRequest struct {
@@ -317,12 +334,16 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\rR\x06length\"E\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"l\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xac\x01\n" +
 	"\aContent\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\frange_digest\x18\x04 \x01(\fR\vrangeDigest\"&\n" +
+	"\frange_digest\x18\x04 \x01(\fR\vrangeDigest\x12\x1f\n" +
+	"\vfirst_epoch\x18\x05 \x01(\aR\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x06 \x01(\aR\tlastEpoch\"&\n" +
 	"\vPingRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"3\n" +
 	"\fPingResponse\x12#\n" +

@@ -84,3 +84,19 @@ func (s *TitleSnapshot) DecodeReadySets() (map[segment.Track]segment.IndexSet, e
 	}
 	return ready, nil
 }
+
+// EncodeLineage returns WatchResponse.Epochs.
+func EncodeLineage(lineage segment.Lineage) (epochs []uint32) {
+	for _, epoch := range lineage {
+		epochs = append(epochs, uint32(epoch))
+	}
+	return epochs
+}
+
+// DecodeLineage reverses EncodeLineage.
+func DecodeLineage(epochs []uint32) (lineage segment.Lineage) {
+	for _, epoch := range epochs {
+		lineage = append(lineage, segment.Epoch(epoch))
+	}
+	return lineage
+}

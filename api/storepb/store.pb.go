@@ -186,6 +186,8 @@ const (
 	Code_KEY_TAKEN Code = 7
 	// The data was not stored, because Request.series has ended.
 	Code_SERIES_ENDED Code = 8
+	// Nothing was committed, because Request.absent_key has an entry.
+	Code_CONDITION_FAILED Code = 9
 )
 
 // Enum value maps for Code.
@@ -200,17 +202,19 @@ var (
 		6: "GRANTED",
 		7: "KEY_TAKEN",
 		8: "SERIES_ENDED",
+		9: "CONDITION_FAILED",
 	}
 	Code_value = map[string]int32{
-		"OK":           0,
-		"NOT_FOUND":    1,
-		"RETIRED":      2,
-		"FULL":         3,
-		"UNAVAILABLE":  4,
-		"INVALID":      5,
-		"GRANTED":      6,
-		"KEY_TAKEN":    7,
-		"SERIES_ENDED": 8,
+		"OK":               0,
+		"NOT_FOUND":        1,
+		"RETIRED":          2,
+		"FULL":             3,
+		"UNAVAILABLE":      4,
+		"INVALID":          5,
+		"GRANTED":          6,
+		"KEY_TAKEN":        7,
+		"SERIES_ENDED":     8,
+		"CONDITION_FAILED": 9,
 	}
 )
 
@@ -554,8 +558,10 @@ type Request struct {
 	Series    uint32 `protobuf:"fixed32,19,opt,name=series,proto3" json:"series,omitempty"`
 	HasSeries bool   `protobuf:"varint,20,opt,name=has_series,json=hasSeries,proto3" json:"has_series,omitempty"`
 	// The reading of the clock of RequestBatch.heartbeat_nanoseconds at which age_milliseconds was valid, or zero.
-	ClockMilliseconds int64  `protobuf:"varint,21,opt,name=clock_milliseconds,json=clockMilliseconds,proto3" json:"clock_milliseconds,omitempty"`
-	PackedEntry       []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
+	ClockMilliseconds int64 `protobuf:"varint,21,opt,name=clock_milliseconds,json=clockMilliseconds,proto3" json:"clock_milliseconds,omitempty"`
+	// Unless it is empty, the commit fails if this key, of the same title version, has an entry.
+	AbsentKey   []byte `protobuf:"bytes,22,opt,name=absent_key,json=absentKey,proto3" json:"absent_key,omitempty"`
+	PackedEntry []byte `protobuf:"bytes,30,opt,name=packed_entry,json=packedEntry,proto3" json:"packed_entry,omitempty"`
 	// An object below the store's directory in the cold tier. With a final slash, it stands for any object in that directory.
 	ColdName      string `protobuf:"bytes,31,opt,name=cold_name,json=coldName,proto3" json:"cold_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -723,6 +729,13 @@ func (x *Request) GetClockMilliseconds() int64 {
 		return x.ClockMilliseconds
 	}
 	return 0
+}
+
+func (x *Request) GetAbsentKey() []byte {
+	if x != nil {
+		return x.AbsentKey
+	}
+	return nil
 }
 
 func (x *Request) GetPackedEntry() []byte {
@@ -1602,7 +1615,7 @@ func (x *Subscription) GetIsInUse() bool {
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	EpochId       uint64                 `protobuf:"fixed64,2,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	SpanId        uint64                 `protobuf:"fixed64,2,opt,name=span_id,json=spanId,proto3" json:"span_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1644,9 +1657,9 @@ func (x *Position) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *Position) GetEpochId() uint64 {
+func (x *Position) GetSpanId() uint64 {
 	if x != nil {
-		return x.EpochId
+		return x.SpanId
 	}
 	return 0
 }
@@ -1657,7 +1670,10 @@ type WatchRequest struct {
 	Subscriptions      []*Subscription `protobuf:"bytes,1,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	UnsubscribedTitles [][]byte        `protobuf:"bytes,2,rep,name=unsubscribed_titles,json=unsubscribedTitles,proto3" json:"unsubscribed_titles,omitempty"`
 	// Set in the first request: the latest position that the client has received on any stream.
-	LastPosition  *Position `protobuf:"bytes,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	LastPosition *Position `protobuf:"bytes,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// The series and the segment.Lineage at last_position.
+	Series        uint32   `protobuf:"fixed32,4,opt,name=series,proto3" json:"series,omitempty"`
+	Epochs        []uint32 `protobuf:"fixed32,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1729,20 @@ func (x *WatchRequest) GetLastPosition() *Position {
 	return nil
 }
 
+func (x *WatchRequest) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 // WatchResponse is sent at least every 100 ms. Its fields apply in order.
 type WatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1726,7 +1756,9 @@ type WatchResponse struct {
 	// The store's latest segment.Series.
 	Series uint32 `protobuf:"fixed32,6,opt,name=series,proto3" json:"series,omitempty"`
 	// The series that have ended.
-	EndedSeries   []uint32 `protobuf:"fixed32,7,rep,packed,name=ended_series,json=endedSeries,proto3" json:"ended_series,omitempty"`
+	EndedSeries []uint32 `protobuf:"fixed32,7,rep,packed,name=ended_series,json=endedSeries,proto3" json:"ended_series,omitempty"`
+	// The store's segment.Lineage.
+	Epochs        []uint32 `protobuf:"fixed32,8,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1842,13 @@ func (x *WatchResponse) GetEndedSeries() []uint32 {
 	return nil
 }
 
+func (x *WatchResponse) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type TitleSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title []byte                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
@@ -1882,7 +1921,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x10has_queued_reads\x18\x04 \x01(\bR\x0ehasQueuedReads\x122\n" +
 	"\x15extra_allowance_bytes\x18\x05 \x01(\rR\x13extraAllowanceBytes\x123\n" +
 	"\x15heartbeat_nanoseconds\x18\x06 \x01(\x03R\x14heartbeatNanoseconds\x12/\n" +
-	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xa4\x05\n" +
+	"\x04load\x18\a \x01(\v2\x1b.playhead.store.v1.NodeLoadR\x04load\"\xc3\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1c.playhead.store.v1.OperationR\toperation\x12\x10\n" +
@@ -1907,7 +1946,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x06series\x18\x13 \x01(\aR\x06series\x12\x1d\n" +
 	"\n" +
 	"has_series\x18\x14 \x01(\bR\thasSeries\x12-\n" +
-	"\x12clock_milliseconds\x18\x15 \x01(\x03R\x11clockMilliseconds\x12!\n" +
+	"\x12clock_milliseconds\x18\x15 \x01(\x03R\x11clockMilliseconds\x12\x1d\n" +
+	"\n" +
+	"absent_key\x18\x16 \x01(\fR\tabsentKey\x12!\n" +
 	"\fpacked_entry\x18\x1e \x01(\fR\vpackedEntry\x12\x1b\n" +
 	"\tcold_name\x18\x1f \x01(\tR\bcoldNameJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xa3\x03\n" +
 	"\bResponse\x12\x0e\n" +
@@ -2008,14 +2049,16 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\fSubscription\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x19\n" +
 	"\btitle_id\x18\x02 \x01(\tR\atitleId\x12\x1a\n" +
-	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"J\n" +
+	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"H\n" +
 	"\bPosition\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x19\n" +
-	"\bepoch_id\x18\x02 \x01(\x06R\aepochId\"\xc8\x01\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x17\n" +
+	"\aspan_id\x18\x02 \x01(\x06R\x06spanId\"\xf8\x01\n" +
 	"\fWatchRequest\x12E\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1f.playhead.store.v1.SubscriptionR\rsubscriptions\x12/\n" +
 	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\x12@\n" +
-	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\"\xb5\x02\n" +
+	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\x12\x16\n" +
+	"\x06series\x18\x04 \x01(\aR\x06series\x12\x16\n" +
+	"\x06epochs\x18\x05 \x03(\aR\x06epochs\"\xcd\x02\n" +
 	"\rWatchResponse\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .playhead.store.v1.TitleSnapshotR\tsnapshots\x12#\n" +
 	"\rready_entries\x18\x02 \x03(\fR\freadyEntries\x12%\n" +
@@ -2023,7 +2066,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\v2\x1b.playhead.store.v1.PositionR\bposition\x12$\n" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\aR\x06series\x12!\n" +
-	"\fended_series\x18\a \x03(\aR\vendedSeries\"=\n" +
+	"\fended_series\x18\a \x03(\aR\vendedSeries\x12\x16\n" +
+	"\x06epochs\x18\b \x03(\aR\x06epochs\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xd1\x01\n" +
@@ -2053,7 +2097,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"DEFERRABLE\x10\x02\x12\n" +
 	"\n" +
-	"\x06REPAIR\x10\x03*\x80\x01\n" +
+	"\x06REPAIR\x10\x03*\x96\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\v\n" +
@@ -2063,7 +2107,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\x12\v\n" +
 	"\aGRANTED\x10\x06\x12\r\n" +
 	"\tKEY_TAKEN\x10\a\x12\x10\n" +
-	"\fSERIES_ENDED\x10\b*_\n" +
+	"\fSERIES_ENDED\x10\b\x12\x14\n" +
+	"\x10CONDITION_FAILED\x10\t*_\n" +
 	"\tDiskLevel\x12\x0f\n" +
 	"\vDISK_NORMAL\x10\x00\x12\x1b\n" +
 	"\x17DISK_REFUSES_BACKGROUND\x10\x01\x12\x15\n" +

@@ -121,7 +121,9 @@ type RemuxResponse struct {
 	// The segment cannot be copied, and needs a request with should_encode. If it is set, no other field is.
 	NeedsEncode bool `protobuf:"varint,5,opt,name=needs_encode,json=needsEncode,proto3" json:"needs_encode,omitempty"`
 	// The request had may_decline, and urgent encodes need all cores. If it is set, no other field is.
-	IsDeclined    bool `protobuf:"varint,6,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	IsDeclined bool `protobuf:"varint,6,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	// The segment.Epoch of the commit, if is_committed.
+	Epoch         uint32 `protobuf:"fixed32,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *RemuxResponse) GetIsDeclined() bool {
 		return x.IsDeclined
 	}
 	return false
+}
+
+func (x *RemuxResponse) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type ProbeResponse struct {
@@ -282,7 +291,7 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12#\n" +
 	"\rshould_encode\x18\x05 \x01(\bR\fshouldEncode\x12\x1f\n" +
 	"\vmay_decline\x18\x06 \x01(\bR\n" +
-	"mayDecline\"\xe1\x01\n" +
+	"mayDecline\"\xf7\x01\n" +
 	"\rRemuxResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
@@ -290,7 +299,9 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\x12!\n" +
 	"\fneeds_encode\x18\x05 \x01(\bR\vneedsEncode\x12\x1f\n" +
 	"\vis_declined\x18\x06 \x01(\bR\n" +
-	"isDeclined\"\x0f\n" +
+	"isDeclined\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\aR\x05epoch\"\x0f\n" +
 	"\rProbeResponse\"\x0f\n" +
 	"\rFaultResponse2\xfb\x01\n" +
 	"\fRemuxService\x12L\n" +

@@ -54,22 +54,26 @@ const (
 	ReadyOffByOne         Name = "ready-off-by-one"
 	PurgeOfAllTitles      Name = "purge-of-all-titles"
 	CommitBeforeUpload    Name = "commit-before-upload"
+	RestoreKeepsEpoch     Name = "restore-keeps-epoch"
+	URLIgnoresEpoch       Name = "url-ignores-epoch"
 )
 
 // Further bugs that the simulation of the store must report.
 const (
-	CommitAfterAbort          Name = "commit-after-abort"
-	ReceiptOfOldIncarnation   Name = "receipt-of-old-incarnation"
-	NoTombstone               Name = "no-tombstone"
-	UnsyncedLog               Name = "unsynced-log"
-	CompactionBeforeFlush     Name = "compaction-before-flush"
-	RestartWithoutRecovery    Name = "restart-without-recovery"
-	PollOfMajority            Name = "poll-of-majority"
-	PollWithoutLogCopy        Name = "poll-without-log-copy"
-	PollInOneRound            Name = "poll-in-one-round"
-	PollReplyBeforeSync       Name = "poll-reply-before-sync"
-	UnilateralLostDeclaration Name = "unilateral-lost-declaration"
-	BarrierOfEarlierStart     Name = "barrier-of-earlier-start"
+	CommitAfterAbort           Name = "commit-after-abort"
+	ReceiptOfOldIncarnation    Name = "receipt-of-old-incarnation"
+	NoTombstone                Name = "no-tombstone"
+	UnsyncedLog                Name = "unsynced-log"
+	CompactionBeforeFlush      Name = "compaction-before-flush"
+	RestartWithoutRecovery     Name = "restart-without-recovery"
+	PollOfMajority             Name = "poll-of-majority"
+	PollWithoutLogCopy         Name = "poll-without-log-copy"
+	PollInOneRound             Name = "poll-in-one-round"
+	PollReplyBeforeSync        Name = "poll-reply-before-sync"
+	UnilateralLostDeclaration  Name = "unilateral-lost-declaration"
+	BarrierOfEarlierStart      Name = "barrier-of-earlier-start"
+	UncommittedEntryKeepsEpoch Name = "uncommitted-entry-keeps-epoch"
+	LogWithoutHistory          Name = "log-without-history"
 )
 
 // ChooseValue returns injected if name is active, and otherwise normal.

@@ -22,8 +22,7 @@ const (
 	severalCopiesIndex = 1 + recordIndexCount
 	// firstAnnouncementIndex is the start of the log. The data and the provenance of an announcement are the same readSet.
 	firstAnnouncementIndex = 1 << 30
-	// maxListingAge bounds the time for which a copy can miss an entry without an announcement: that
-	// of an earlier release, or of a worker that has died during the version's last publish from one copy.
+	// maxListingAge bounds the time for which a copy can miss an entry whose announcement a restore has undone.
 	maxListingAge = 10 * time.Second
 	// maxLogReaders bounds the copies whose positions a worker keeps.
 	maxLogReaders = 4096

@@ -70,10 +70,7 @@ func TestPublishesFromKnownCopiesListNothing(t *testing.T) {
 		for _, worker := range []*machine{first, second} {
 			file := worker.readBlock(0, index)
 			file.hasStartedComparison = true // No listing expires, however slow the test is.
-			publishes.Go(func() {
-				provenance, err := file.PreparePublish(t.Context())
-				assert.NoError(t, errors.Join(err, worker.publishSegment(file, index, provenance)))
-			})
+			publishes.Go(func() { assert.NoError(t, worker.publishSegment(file, index)) })
 		}
 	}
 	publishes.Wait()
@@ -92,7 +89,7 @@ func TestOneOfTwoDifferentCopiesThatAnnounceConcurrentlyCanContinue(t *testing.T
 			isAtCommit.Wait()
 		})}
 		go func(accepted *machine) {
-			if _, err := file.PreparePublish(t.Context()); err != nil {
+			if _, err := file.preparePublish(t.Context()); err != nil {
 				accepted = nil
 			}
 			results <- accepted
@@ -134,7 +131,7 @@ func TestStalledListingDelaysNoPublishOfATaskThatHasCompared(t *testing.T) {
 	<-hasStarted
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := compared.PreparePublish(ctx)
+	_, err := compared.preparePublish(ctx)
 	require.NoError(t, err)
 	close(isUnblocked)
 	require.ErrorIs(t, waitForResult(), storeclient.ErrUnavailable)

@@ -3,11 +3,14 @@ package provenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // File is the source of one task. It records the blocks that the task reads, unless
@@ -19,7 +22,7 @@ type File struct {
 	// stamped is nil if nothing is recorded.
 	stamped source.StampedFile
 	hasher  blockHasher
-	// announcedEpochs holds, by provenance, the store's epoch in which PreparePublish has announced it.
+	// announcedEpochs holds, by provenance, the store's epoch in which preparePublish has announced it.
 	announcedEpochs      sync.Map
 	hasStartedComparison bool
 }
@@ -28,7 +31,7 @@ type File struct {
 func (g *Guard) TrackFile(title segment.TitleRef, file source.File) *File {
 	stamped, isStamped := file.(source.StampedFile)
 	if !isStamped {
-		return &File{File: file}
+		return &File{File: file, guard: g}
 	}
 	g.startCheck(title, stamped, roleEncoder)
 	return &File{
@@ -64,7 +67,7 @@ func (f *File) GetProvenance(ctx context.Context) ([]byte, error) {
 	return provenance, err
 }
 
-// StartComparison starts those comparisons for PreparePublish that can read the whole file or need the cold tier, and
+// StartComparison starts those comparisons for Publish that can read the whole file or need the cold tier, and
 // returns a function that waits for them. It must precede concurrent calls of other methods.
 func (f *File) StartComparison(ctx context.Context) (waitForResult func() error) {
 	if f.stamped == nil {
@@ -84,9 +87,30 @@ func (f *File) StartComparison(ctx context.Context) (waitForResult func() error)
 	return waitForResult
 }
 
-// PreparePublish is GetProvenance for a publish, which it must precede. If the version has several copies, it announces
+// Publish sets content.Provenance, and is storeclient.Client.PublishContent if the file matches the version. A publish
+// without an announcement commits only before the record of several copies, so every other copy finds its entry.
+func (f *File) Publish(
+	ctx context.Context, key segment.Key, content *storeclient.Content,
+) (winner model.Entry, isWinner bool, err error) {
+	for {
+		if content.Provenance, err = f.preparePublish(ctx); err != nil {
+			return winner, false, err
+		}
+		conditional := *content
+		if _, isAnnounced := f.announcedEpochs.Load(string(content.Provenance)); f.stamped != nil && !isAnnounced {
+			conditional.AbsentKey = new(f.title.Key(segment.TrackSourceCopies, severalCopiesIndex))
+		}
+		if winner, isWinner, err = f.guard.config.Store.PublishContent(ctx, key, conditional); err == nil {
+			return winner, isWinner, nil
+		} else if !errors.Is(err, model.ErrConditionFailed) {
+			return winner, false, fmt.Errorf("publish %s: %w", key, err)
+		}
+	}
+}
+
+// preparePublish is GetProvenance for a publish. If the version has several copies, it announces
 // the reads in the store, so that of two concurrent publishers one sees the other's.
-func (f *File) PreparePublish(ctx context.Context) ([]byte, error) {
+func (f *File) preparePublish(ctx context.Context) ([]byte, error) {
 	provenance, err := f.GetPartProvenance(ctx)
 	if err != nil || f.stamped == nil {
 		return provenance, err
@@ -100,6 +124,7 @@ func (f *File) ensureAnnounced(ctx context.Context, provenance []byte) error {
 	if announcedEpoch, _ := f.announcedEpochs.Load(string(provenance)); announcedEpoch == epoch {
 		return nil
 	}
+	f.announcedEpochs.Delete(string(provenance))
 	var minListingTime time.Time
 	if !f.hasStartedComparison {
 		minListingTime = time.Now().Add(-maxListingAge)
@@ -135,7 +160,7 @@ func (f *File) AdoptProvenance(ctx context.Context, provenance []byte) error {
 	return err
 }
 
-// ConfirmPublish must follow each publish. If the file was replaced after PreparePublish,
+// ConfirmPublish must follow each publish. If the file was replaced during it,
 // a comparison may have missed the new entry, so it supersedes the version if the two differ.
 func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 	if f.stamped == nil {
@@ -148,10 +173,8 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 		return err
 	}
 	current, _ := f.guard.openStamped(ctx, f.title) // Another revision has another version.
-	if current == nil {
+	if current == nil || current.GetStamp() == f.stamped.GetStamp() {
 		return nil
-	} else if current.GetStamp() == f.stamped.GetStamp() {
-		return f.ensureAnnounced(ctx, provenance) // Another copy can have appeared during the publish.
 	}
 	hasher := blockHasher{readAt: current.ReadUncached, fileBytes: current.Size()}
 	if isMatch, err := hasher.matchesProvenance(ctx, provenance); err != nil || isMatch {

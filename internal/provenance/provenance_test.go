@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/store/model"
@@ -55,7 +55,9 @@ func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content s
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, isTaken := s.contents[key]
-	if !isTaken {
+	if absentKey := content.AbsentKey; !isTaken && absentKey != nil && s.contents[*absentKey].Data != nil {
+		return model.Entry{}, false, model.ErrConditionFailed
+	} else if !isTaken {
 		s.contents[key] = content
 	}
 	return model.Entry{Key: key, Provenance: s.contents[key].Provenance}, !isTaken, nil
@@ -125,20 +127,25 @@ func (m *machine) readBlock(generation segment.Generation, index int) *File {
 	return file
 }
 
-func (m *machine) publishSegment(file *File, index int, provenance []byte) error {
-	key := file.title.Key(segment.Track360p, uint32(index))
-	_, _, _ = m.store.PublishContent(m.Context(), key, storeclient.Content{Provenance: provenance})
-	return file.ConfirmPublish(m.Context(), provenance)
+func (m *machine) publishSegment(file *File, index int) error {
+	var content storeclient.Content
+	if _, _, err := file.Publish(m.Context(), file.title.Key(segment.Track360p, uint32(index)), &content); err != nil {
+		return err
+	}
+	return file.ConfirmPublish(m.Context(), content.Provenance)
 }
 
 // encodeSegment publishes a segment that is made from the block at index.
 func (m *machine) encodeSegment(generation segment.Generation, index int) error {
-	file := m.readBlock(generation, index)
-	provenance, err := file.PreparePublish(m.Context())
-	if err != nil {
-		return err
-	}
-	return m.publishSegment(file, index, provenance)
+	return m.publishSegment(m.readBlock(generation, index), index)
+}
+
+// pausePublish runs duringPause between the checks of the next publish and its commit.
+func (m *machine) pausePublish(duringPause func()) {
+	m.guard.config.Store = hookedStore{fakeStore: m.store, beforePublish: func() {
+		m.guard.config.Store = m.store
+		duringPause()
+	}}
 }
 
 func (m *machine) requireSuperseded(generation segment.Generation, err error) {
@@ -211,10 +218,10 @@ func TestConcurrentPublishesOfDifferentCopiesSupersede(t *testing.T) {
 	first, second := newMachines(t)
 	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
 	paused := first.readBlock(0, 4)
-	provenance, err := paused.GetProvenance(t.Context())
+	_, err := paused.GetProvenance(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, second.encodeSegment(0, 5))
-	first.requireSuperseded(0, first.publishSegment(paused, 4, provenance))
+	first.requireSuperseded(0, first.publishSegment(paused, 4))
 }
 
 func TestTrustedOlderCopyIsOnlySampled(t *testing.T) {
@@ -256,11 +263,13 @@ func TestEditDuringATaskFailsIt(t *testing.T) {
 func TestLatePublishOfOldContentSupersedes(t *testing.T) {
 	worker, _ := newMachines(t)
 	paused := worker.readBlock(0, 1)
-	provenance, err := paused.GetProvenance(t.Context())
+	_, err := paused.GetProvenance(t.Context())
 	require.NoError(t, err)
-	worker.writeFile(blockBytes+editOffset, 2*blockBytes+editOffset)
-	require.NoError(t, worker.encodeSegment(0, 2))
-	worker.requireSuperseded(0, worker.publishSegment(paused, 1, provenance))
+	worker.pausePublish(func() {
+		worker.writeFile(blockBytes+editOffset, 2*blockBytes+editOffset)
+		require.NoError(t, worker.encodeSegment(0, 2))
+	})
+	worker.requireSuperseded(0, worker.publishSegment(paused, 1))
 }
 
 func TestPartsOfDifferentContentsAreNotJoined(t *testing.T) {
@@ -348,7 +357,7 @@ func TestGatewayRecordsNothingForAVersionThatARestoreHasUndone(t *testing.T) {
 func TestConfirmationRecordsNothingForAVersionThatARestoreHasUndone(t *testing.T) {
 	worker, _ := newMachines(t)
 	file := worker.readBlock(1, 1)
-	provenance, err := file.PreparePublish(t.Context())
+	provenance, err := file.preparePublish(t.Context())
 	require.NoError(t, err)
 	clear(worker.store.contents)
 	worker.store.epoch.Add(1)
@@ -361,7 +370,7 @@ func TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible(t *testing.T) {
 	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
 	require.NoError(t, first.encodeSegment(0, 1))
 	require.NoError(t, second.encodeSegment(0, 2))
-	_, err := first.readBlock(0, 4).PreparePublish(t.Context())
+	_, err := first.readBlock(0, 4).preparePublish(t.Context())
 	require.NoError(t, err)
 	second.requireSuperseded(0, second.encodeSegment(0, 5))
 	require.NotContains(t, second.store.contents, second.getTitle(0).Key(segment.Track360p, 5))
@@ -371,15 +380,17 @@ func TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents(t *testing.T) {
 	first, second := newMachines(t)
 	second.writeFile(4*blockBytes+editOffset, 5*blockBytes+editOffset)
 	require.NoError(t, first.encodeSegment(0, 1))
-	file := first.readBlock(0, 4)
-	provenance, err := file.PreparePublish(t.Context())
-	require.NoError(t, err)
-	secondErr := second.encodeSegment(0, 5)
-	firstErr := first.publishSegment(file, 4, provenance)
-	var symptom error
-	if _, isPublished := first.store.contents[file.title.Key(segment.Track360p, 4)]; isPublished && secondErr == nil {
-		first.requireSuperseded(0, firstErr)
-		symptom = errors.New("segments 4 and 5 of one version came from different contents before it was superseded")
-	}
-	knownbug.Expect(t, symptom)
+	first.pausePublish(func() { require.NoError(t, second.encodeSegment(0, 5)) })
+	first.requireSuperseded(0, first.encodeSegment(0, 4))
+	require.NotContains(t, first.store.contents, first.getTitle(0).Key(segment.Track360p, 4))
+}
+
+func TestPublishThatPausesWhileAnEqualCopyAppearsIsAnnouncedAndCommitted(t *testing.T) {
+	first, second := newMachines(t)
+	second.writeFile(4*blockBytes + editOffset)
+	require.NoError(t, first.encodeSegment(0, 1))
+	first.pausePublish(func() { require.NoError(t, second.encodeSegment(0, 5)) })
+	require.NoError(t, first.encodeSegment(0, 4))
+	require.Contains(t, first.store.contents, first.getTitle(0).Key(segment.Track360p, 4))
+	second.requireSuperseded(0, second.encodeSegment(0, 6))
 }

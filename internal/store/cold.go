@@ -21,9 +21,11 @@ func (s *server) readPackedObject(request *storepb.Request) *storepb.Response {
 	if errors.Is(err, cold.ErrDamaged) {
 		return storepb.NewFailure(storepb.Code_NOT_FOUND, "store node %d: %v", s.config.ID, err)
 	}
-	response := s.newEntryResponse(entry, err)
-	response.Data = data
-	return response
+	if err != nil {
+		return s.newEntryResponse(entry, err)
+	}
+	entry.Epochs.Last = packed.Epochs.Last // The index of this node may no longer have the pack.
+	return &storepb.Response{Entry: entry.AppendTo(nil), Data: data}
 }
 
 func (s *server) findColdObject(name string) *storepb.Response {

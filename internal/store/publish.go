@@ -48,7 +48,7 @@ func (s *server) coordinateUpload(ctx context.Context, key segment.Key, request 
 	} else if err != nil {
 		return s.newEntryResponse(model.Entry{}, err)
 	}
-	return s.proposeCommit(ctx, index.Commit{
+	return s.proposeCommit(ctx, request, index.Commit{
 		Key: key, Digest: segment.ComputeDigest(request.Data), Size: len(request.Data), IsSealed: request.IsSealed,
 		Provenance: request.Provenance, Upload: written,
 	})
@@ -72,10 +72,17 @@ func (s *server) commitReceipts(ctx context.Context, key segment.Key, request *s
 		response.StaleNodes = uint32(model.AllNodes)
 		return response
 	}
-	return s.proposeCommit(ctx, commit)
+	return s.proposeCommit(ctx, request, commit)
 }
 
-func (s *server) proposeCommit(ctx context.Context, commit index.Commit) *storepb.Response {
+func (s *server) proposeCommit(ctx context.Context, request *storepb.Request, commit index.Commit) *storepb.Response {
+	if len(request.AbsentKey) > 0 {
+		absentKey, err := segment.DecodeKey(request.AbsentKey)
+		if err != nil {
+			return storepb.NewFailure(storepb.Code_INVALID, "absent_key: %v", err)
+		}
+		commit.AbsentKey = &absentKey
+	}
 	failpoint.PauseIfArmed(failpoint.CommitHook)
 	results, err := s.consensus.Propose(ctx, commit)
 	if err != nil {
@@ -86,6 +93,8 @@ func (s *server) proposeCommit(ctx context.Context, commit index.Commit) *storep
 		return s.newEntryResponse(results[0].Entry, nil)
 	case index.Retired:
 		return s.newEntryResponse(model.Entry{}, model.ErrRetired)
+	case index.ConditionFailed:
+		return &storepb.Response{Code: storepb.Code_CONDITION_FAILED}
 	}
 	response := s.newUnavailableFailure(fmt.Sprintf("the outcome of the commit is %q", results[0].Outcome))
 	for _, receipt := range commit.Upload.Receipts {

@@ -60,6 +60,8 @@ type Config struct {
 	Peers         map[model.NodeID]string
 	Listen        string
 	DataDirectory string
+	// IsRestored declares that DataDirectory comes from a backup.
+	IsRestored bool
 	// CapacityBytes limits the space for shards. Zero means the free space of the file system.
 	CapacityBytes int
 	// ColdTier is cold.Config.Location.
@@ -160,7 +162,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	// The index is opened first, because its lock keeps a second process out of the data directory.
 	s.consensus, err = consensus.Open(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
-		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport,
+		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport, IsRestored: config.IsRestored,
 		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges, OnReceive: s.exchange.RecordConsensusBytes,
 	})
 	if err != nil {
@@ -172,7 +174,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	}
 	s.index = s.consensus.GetIndex()
 	s.hub, err = watch.NewHub(watch.Config{
-		Index: s.index, Propose: s.proposeIfWritable, Logger: s.logger,
+		Index: s.index, Propose: s.proposeIfWritable, ReportRollback: s.consensus.ReportRollback, Logger: s.logger,
 		BacklogPath: filepath.Join(config.DataDirectory, watchBacklogName),
 	})
 	if err != nil {
@@ -256,7 +258,11 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 
 // observeChanges runs on the goroutine that applies the log.
 func (s *server) observeChanges(changes index.Changes) {
-	s.hub.PublishChanges(changes)
+	if s.consensus.GetStatus().NeedsEpoch {
+		s.hub.PublishChanges(index.Changes{IsReset: true}) // The epochs of these entries can still change.
+	} else {
+		s.hub.PublishChanges(changes)
+	}
 	s.repairer.ObserveCommits(changes.Committed...)
 	for _, entry := range changes.Committed {
 		s.exchange.RecordCommit(entry.Size)

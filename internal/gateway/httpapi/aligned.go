@@ -24,7 +24,7 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 		return object, nil
 	}
 	stateDemand := sync.OnceValue(func() error { return s.demandSegments(c, title, firstKey, extraCount) })
-	sources := make([][]byte, cut.Sources.Len())
+	sources, sourceEpochs := make([][]byte, cut.Sources.Len()), make([]segment.EpochRange, cut.Sources.Len())
 	group, ctx := errgroup.WithContext(c.getContext())
 	for offset := range sources {
 		group.Go(func() error {
@@ -32,16 +32,20 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 			if err != nil {
 				return err
 			}
-			sources[offset] = object.Data
+			sources[offset], sourceEpochs[offset] = object.Data, object.Epochs
 			return s.Titles.CheckSealing(ctx, c.titleID, key.Title, object.IsSealed)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	epochs, err := s.View.IntersectEpochs(append(sourceEpochs, manifest.Epochs))
+	if err != nil {
+		return nil, err
+	}
 	return title.FetchJoined(c.getContext(), key, func() (storeclient.Object, error) {
 		data, err := cut.Join(sources)
-		return storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: manifest.IsSealed}, err
+		return storeclient.Object{Data: data, Digest: segment.ComputeDigest(data), IsSealed: manifest.IsSealed, Epochs: epochs}, err
 	})
 }
 

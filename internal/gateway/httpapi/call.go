@@ -40,6 +40,7 @@ type call struct {
 	// requestedTitleID is set even if the grant does not allow the title.
 	requestedTitleID string
 	version          segment.TitleVersion
+	epoch            segment.Epoch
 	session          sessions.ID
 	// hasPlayed and isStockPlayer describe the viewer of the session.
 	hasPlayed, isStockPlayer bool

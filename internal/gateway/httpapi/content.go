@@ -49,8 +49,10 @@ func (s *server) handleWithinBudget(c *call, handle func(*server, *call) error) 
 
 // approveDelivery makes the last checks before an object of the call's version is sent, and records the use of that version.
 // A proxy's cache hit passes through it too.
-func (s *server) approveDelivery(c *call, isSealed bool) error {
-	if err := s.Titles.CheckSealing(c.getContext(), c.titleID, c.version, isSealed); err != nil {
+func (s *server) approveDelivery(c *call, isSealed bool, epochs segment.EpochRange) error {
+	if err := s.View.CheckEpoch(c.epoch, epochs); err != nil {
+		return err
+	} else if err := s.Titles.CheckSealing(c.getContext(), c.titleID, c.version, isSealed); err != nil {
 		return err
 	}
 	title := s.View.AcquireTitle(c.titleID, c.version)
@@ -61,7 +63,7 @@ func (s *server) approveDelivery(c *call, isSealed bool) error {
 
 // writeObject sends a verified object, with the range and conditional behaviour of RFC 9110.
 func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object) error {
-	if err := s.approveDelivery(c, object.IsSealed); err != nil {
+	if err := s.approveDelivery(c, object.IsSealed, object.Epochs); err != nil {
 		return err
 	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.

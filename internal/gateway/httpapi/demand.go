@@ -65,7 +65,7 @@ func (s *server) putDemand(c *call) error {
 			statement.Tracks = append(statement.Tracks, track.ToEncoded())
 		}
 	}
-	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: title.Version.String()}
+	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: s.formatVersion(title.Version)}
 	s.applyStatement(c, statement, manifest.Manifest, tracks, &result)
 	if result.Waiting.GetRetryDelay() > 0 {
 		closeAfterResponse(c.writer, c.request)

@@ -19,7 +19,11 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if err != nil {
 		return nil, err
 	}
-	if !title.IsReady(key.Track, key.Index) {
+	if s.requireLatestEpoch(c) != nil {
+		if err := title.RequireStored(c.getContext(), key); err != nil {
+			return nil, err
+		}
+	} else if !title.IsReady(key.Track, key.Index) {
 		c.heldAt = time.Now()
 	}
 	// A stock player may stop at the first refusal, so it stays held unless there is another gateway.
@@ -31,18 +35,18 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 }
 
 // describeOriginal returns nil for a title without an original.
-func describeOriginal(title segment.TitleRef, manifest *segment.Manifest) *client.Original {
+func (s *server) describeOriginal(title segment.TitleRef, manifest *segment.Manifest) *client.Original {
 	track := manifest.FindTrack(segment.TrackOriginal)
 	if track == nil {
 		return nil
 	}
 	original := &client.Original{
-		Track: describeTrack(title, manifest, track, ""), PlaylistURL: "/v1/titles/" + title.ID + "/" + string(playlist.SelectOriginal),
-		AudioTracks: describeTracks(title, manifest, segment.KindAudio),
+		Track: s.describeTrack(title, manifest, track, ""), PlaylistURL: "/v1/titles/" + title.ID + "/" + string(playlist.SelectOriginal),
+		AudioTracks: s.describeTracks(title, manifest, segment.KindAudio),
 	}
 	for ordinal, encoded := range original.AudioTracks {
 		preferred := manifest.FindTrack(manifest.PreferCopy(segment.NewTrack(segment.KindAudio, uint8(ordinal))))
-		original.AudioTracks[ordinal] = describeTrack(title, manifest, preferred, encoded.DisplayName)
+		original.AudioTracks[ordinal] = s.describeTrack(title, manifest, preferred, encoded.DisplayName)
 	}
 	return original
 }

@@ -40,7 +40,8 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
-	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version, s.formatChildQuery(c))
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version,
+		s.View.GetLineage().GetLatest(), s.formatChildQuery(c))
 }
 
 // ignoresRotation reports whether userAgent is AVPlayer or WebKit, whose HLS is reported to ignore the matrix of a track.

@@ -55,7 +55,7 @@ func (s *server) authorizeSegment(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := s.approveDelivery(c, manifest.IsSealed); err != nil {
+	if err := s.approveDelivery(c, manifest.IsSealed, manifest.Epochs); err != nil {
 		return err
 	}
 	storage := "disk"

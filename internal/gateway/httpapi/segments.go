@@ -128,7 +128,7 @@ func (s *server) findSegment(c *call, key segment.Key) (titles.Manifest, *segmen
 // demandSegments checks that the segment at key can be encoded, and makes the call demand for it and the extraCount after it.
 func (s *server) demandSegments(c *call, readiness *storeview.Title, key segment.Key, extraCount uint32) error {
 	manifest, _, err := s.findSegment(c, key)
-	if err != nil {
+	if err := cmp.Or(err, s.requireLatestEpoch(c)); err != nil {
 		return err
 	}
 	title, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, key.Title.Version)
@@ -161,6 +161,7 @@ func (s *server) getInitSegment(c *call) error {
 	if len(track.InitSegment) == 0 {
 		return problem.Errorf(codeSegmentNotFound, "track %s of title %q has no initialization segment", key.Track, c.titleID)
 	}
-	return s.writeObject(c, key, storeview.NewObject(
-		storeclient.Object{Data: track.InitSegment, Digest: segment.ComputeDigest(track.InitSegment), IsSealed: manifest.IsSealed}))
+	return s.writeObject(c, key, storeview.NewObject(storeclient.Object{
+		Data: track.InitSegment, Digest: segment.ComputeDigest(track.InitSegment), IsSealed: manifest.IsSealed, Epochs: manifest.Epochs,
+	}))
 }

@@ -99,7 +99,7 @@ func (s *server) getTimeline(c *call) error {
 	defer cancel()
 	// Without a scheduler nothing is demanded or being encoded, and the ready ranges are still right.
 	activity, _ := s.Schedulers.GetTimeline(ctx, title.TitleVersion)
-	timeline := client.Timeline{Version: title.Version.String(), SegmentCount: int(manifest.SegmentCount())}
+	timeline := client.Timeline{Version: s.formatVersion(title.Version), SegmentCount: int(manifest.SegmentCount())}
 	for _, info := range manifest.Tracks {
 		track := activity[info.Track]
 		track.Name = info.Track.String()
@@ -131,7 +131,7 @@ func (s *server) explainPosition(c *call) error {
 			"position_s is %.40q, expected at least 0 and less than %g", c.query.Get("position_s"), duration)
 	}
 	index := segment.ToIndex(convertFromSeconds(seconds, manifest.Duration))
-	explanation := client.Explanation{Title: title.ID, Version: title.Version.String(), Index: index}
+	explanation := client.Explanation{Title: title.ID, Version: s.formatVersion(title.Version), Index: index}
 	for _, info := range manifest.Tracks {
 		state := client.SegmentExplanation{State: client.StateReady}
 		if !s.listReady(title, &info).Contains(index) {

@@ -90,12 +90,12 @@ func (s *server) getTitle(c *call) error {
 		return err
 	}
 	document := client.Title{
-		TitleSummary: summarizeTitle(title.ID), Version: title.Version.String(),
+		TitleSummary: summarizeTitle(title.ID), Version: s.formatVersion(title.Version),
 		DurationSeconds: convertToSeconds(manifest.Duration), PlaylistURL: "/v1/titles/" + title.ID + "/" + playlist.FileName,
-		Renditions:     describeTracks(title, manifest.Manifest, segment.KindVideo),
-		AudioTracks:    describeTracks(title, manifest.Manifest, segment.KindAudio),
-		SubtitleTracks: describeTracks(title, manifest.Manifest, segment.KindSubtitles),
-		Original:       describeOriginal(title, manifest.Manifest),
+		Renditions:     s.describeTracks(title, manifest.Manifest, segment.KindVideo),
+		AudioTracks:    s.describeTracks(title, manifest.Manifest, segment.KindAudio),
+		SubtitleTracks: s.describeTracks(title, manifest.Manifest, segment.KindSubtitles),
+		Original:       s.describeOriginal(title, manifest.Manifest),
 		Warnings:       manifest.Warnings,
 	}
 	addPathPrefix(&document, prefix)
@@ -108,7 +108,7 @@ func summarizeTitle(id string) client.TitleSummary {
 	return client.TitleSummary{ID: id, Name: name}
 }
 
-func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind segment.TrackKind) []client.Track {
+func (s *server) describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind segment.TrackKind) []client.Track {
 	tracks := []client.Track{}
 	displayNames := map[segment.Track]string{}
 	if kind != segment.KindVideo {
@@ -118,14 +118,14 @@ func describeTracks(title segment.TitleRef, manifest *segment.Manifest, kind seg
 	}
 	for _, info := range manifest.Tracks {
 		if info.Track.Kind() == kind {
-			tracks = append(tracks, describeTrack(title, manifest, &info, displayNames[info.Track]))
+			tracks = append(tracks, s.describeTrack(title, manifest, &info, displayNames[info.Track]))
 		}
 	}
 	return tracks
 }
 
-func describeTrack(title segment.TitleRef, manifest *segment.Manifest, info *segment.TrackInfo, displayName string) client.Track {
-	directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, cmp.Or(info.Version, title.Version), info.Track)
+func (s *server) describeTrack(title segment.TitleRef, manifest *segment.Manifest, info *segment.TrackInfo, displayName string) client.Track {
+	directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, s.formatVersion(cmp.Or(info.Version, title.Version)), info.Track)
 	track := client.Track{
 		Name: info.Track.String(), SegmentCount: int(manifest.GetTimeline(info).CountSegments()),
 		SegmentURLTemplate: directory + "{index}" + playlist.GetSegmentExtension(info.Track),
@@ -175,6 +175,9 @@ func (s *server) findProbedVersion(c *call) (title segment.TitleRef, manifest ti
 func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Manifest, error) {
 	isHeld := false
 	manifest, err := s.Titles.GetManifest(c.getContext(), c.titleID, version, func() error {
+		if err := s.requireLatestEpoch(c); err != nil {
+			return err
+		}
 		title, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, version.Version)
 		if err != nil {
 			return err
@@ -189,16 +192,22 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 	if isHeld {
 		err = s.explainWorkerFailure(c, version.Version, err)
 	}
+	if err == nil && version == c.version {
+		err = s.View.CheckEpoch(c.epoch, manifest.Epochs)
+	}
 	return manifest, err
 }
 
 // selectVersion sets the call's version, unless its title was deleted from the source.
 func (s *server) selectVersion(c *call, text string) error {
-	version, err := segment.ParseVersion(text)
+	version, epoch, err := segment.ParseVersionInEpoch(text)
 	if err != nil {
 		return problem.Errorf(codeNotFound, "%w", err)
 	}
-	c.version = segment.TitleVersion{TitleHash: segment.HashTitle(c.titleID), Version: version}
+	c.version, c.epoch = segment.TitleVersion{TitleHash: segment.HashTitle(c.titleID), Version: version}, epoch
+	if err := s.requireKnownEpoch(c); err != nil {
+		return err
+	}
 	if c.request.Header.Get(proxyHeader) == proxyAuthorizeWithFailover {
 		// Once the context has ended, the result may rest on an answer of the source that has expired.
 		err = s.Titles.RequirePresence(c.getContext(), c.titleID, c.version)

@@ -22,7 +22,10 @@ func deriveSealingKey(key segment.Key, requested storeview.ByteRange) segment.Ke
 func encodeContent(
 	sealer storeclient.Sealer, key segment.Key, requested storeview.ByteRange, object storeclient.Object,
 ) (*gatewaypb.ReadResponse, error) {
-	content := &gatewaypb.Content{Data: object.Data, Size: uint32(len(object.Data)), Digest: object.Digest[:]}
+	content := &gatewaypb.Content{
+		Data: object.Data, Size: uint32(len(object.Data)), Digest: object.Digest[:],
+		FirstEpoch: uint32(object.Epochs.First), LastEpoch: uint32(object.Epochs.Last),
+	}
 	if size := len(object.Data); requested.Offset >= size {
 		return nil, fmt.Errorf("offset is %d, but %s has %d bytes", requested.Offset, key, size)
 	} else if requested.Length > 0 && size > 2*requested.Length+minOmittedBytes {
@@ -61,6 +64,9 @@ func decodeContent(
 		len(content.GetDigest()) != len(digest) {
 		return nil, fmt.Errorf("%d bytes of %s do not match their size or digest", len(content.GetData()), key)
 	}
-	verified := storeclient.Object{Data: content.GetData(), Digest: segment.Digest(content.GetDigest()), IsSealed: response.IsSealed}
+	verified := storeclient.Object{
+		Data: content.GetData(), Digest: segment.Digest(content.GetDigest()), IsSealed: response.IsSealed,
+		Epochs: segment.EpochRange{First: segment.Epoch(content.GetFirstEpoch()), Last: segment.Epoch(content.GetLastEpoch())},
+	}
 	return storeview.NewPartialObject(verified, offset, size), nil
 }

@@ -46,7 +46,8 @@ func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.
 // WriteMultivariant writes the playlist that lists the selected tracks of one title
 // version. query is empty or starts with "?", and is URL-encoded.
 func WriteMultivariant(
-	writer io.Writer, manifest *segment.Manifest, selection Selection, heights Heights, version segment.Version, query string,
+	writer io.Writer, manifest *segment.Manifest, selection Selection, heights Heights, version segment.Version, epoch segment.Epoch,
+	query string,
 ) error {
 	output := bufio.NewWriter(writer)
 	fmt.Fprint(output, header)
@@ -58,7 +59,7 @@ func WriteMultivariant(
 		}
 	}
 	formatURI := func(track segment.Track) string {
-		return fmt.Sprintf("%s/%s/%s%s", cmp.Or(manifest.FindTrack(track).Version, version), track, FileName, query)
+		return fmt.Sprintf("%s/%s/%s%s", cmp.Or(manifest.FindTrack(track).Version, version).FormatInEpoch(epoch), track, FileName, query)
 	}
 	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
 	var audioPeak, audioAverage int

@@ -78,6 +78,6 @@ func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc
 			"segment %d of track %s differs from its committed digest: the source has changed", key.Index, key.Track)
 	}
 	// The caller refuses an unsealed object of an encrypted title, and so also an unsealed record.
-	built.IsSealed = built.IsSealed && stored.IsSealed
+	built.IsSealed, built.Epochs = built.IsSealed && stored.IsSealed, stored.Epochs
 	return built, err
 }

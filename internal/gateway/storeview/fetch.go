@@ -211,6 +211,8 @@ func (t *Title) CacheObject(key segment.Key, verified storeclient.Object) (*Obje
 	defer t.mutex.Unlock()
 	if !t.isLive.Load() {
 		return nil, ErrPurged
+	} else if !t.view.isCurrent(object.Epochs) {
+		return object, nil
 	}
 	t.ready.addKey(key)
 	t.established.addKey(key)

@@ -89,6 +89,9 @@ func (t *Title) fetchFromPeer(ctx context.Context, key segment.Key, requested By
 // readFromPeer caches every whole object. The cache's admission policy prefers the owned ones, which all gateways request.
 func (t *Title) readFromPeer(ctx context.Context, key segment.Key, requested ByteRange) (*Object, error) {
 	object, err := t.view.peers.Read(ctx, key, requested)
+	if err == nil && !t.view.isCurrent(object.Epochs) {
+		err = ErrEpochChanging
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			t.view.Counters.PeerFailures.Add(1)

@@ -114,8 +114,10 @@ func (t *Title) GetCached(key segment.Key) *Object {
 		// The title may have been purged while no event could arrive.
 		return nil
 	}
-	object, _ := t.view.cache.GetIfPresent(key)
-	return object
+	if object, isCached := t.view.cache.GetIfPresent(key); isCached && t.view.isCurrent(object.Epochs) {
+		return object
+	}
+	return nil
 }
 
 // MarkServed notes that a viewer got an object of version, which is this title.

@@ -85,9 +85,8 @@ type View struct {
 	contact    atomic.Pointer[storeContact]
 	titleCount atomic.Int64
 	resetCount atomic.Uint64
-	series     atomic.Uint32
-	// endedSeries is nil before the first model.EventSeries.
-	endedSeries atomic.Pointer[[]segment.Series]
+	// naming is the latest model.EventSeries.
+	naming atomic.Pointer[model.Event]
 }
 
 type stripe struct {
@@ -108,12 +107,12 @@ func New(config Config) *View {
 	for offset := range view.stripes {
 		view.stripes[offset].titles = map[segment.TitleVersion]*Title{}
 	}
+	view.naming.Store(&model.Event{})
 	view.watcher = config.NewWatcher(func(event model.Event) {
 		if event.Kind == model.EventReset {
 			view.resetTitles()
 		} else if event.Kind == model.EventSeries {
-			view.endedSeries.Store(&event.EndedSeries)
-			view.series.Store(uint32(event.Series))
+			view.naming.Store(new(event))
 		} else if title := view.findTitle(event.Title); title != nil {
 			title.applyEvent(event)
 		}
@@ -170,15 +169,10 @@ func (v *View) FailFetch(key segment.Key, err error) {
 }
 
 // GetSeries returns the store's latest series. It is valid once any title is synchronized.
-func (v *View) GetSeries() segment.Series { return segment.Series(v.series.Load()) }
+func (v *View) GetSeries() segment.Series { return v.naming.Load().Series }
 
 // ListEndedSeries returns the store's series before the latest one. The result is read-only.
-func (v *View) ListEndedSeries() []segment.Series {
-	if ended := v.endedSeries.Load(); ended != nil {
-		return *ended
-	}
-	return nil
-}
+func (v *View) ListEndedSeries() []segment.Series { return v.naming.Load().EndedSeries }
 
 // CountTitles returns the number of subscribed title versions.
 func (v *View) CountTitles() int64 { return v.titleCount.Load() }

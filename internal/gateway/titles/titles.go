@@ -22,6 +22,8 @@ const manifestCacheBytes = 64 << 20
 type Manifest struct {
 	*segment.Manifest
 	IsSealed bool
+	// Epochs begins with the version's first manifest, since later ones have the same output.
+	Epochs segment.EpochRange
 	// SubtitleVersion is set by ReplaceSubtitles.
 	SubtitleVersion *segment.TitleRef
 	storedBytes     int
@@ -128,13 +130,15 @@ func (r *Resolver) GetManifest(
 			return Manifest{}, err
 		}
 		manifest, err := r.describer.Describe(name)
-		return Manifest{Manifest: manifest}, err
+		return Manifest{Manifest: manifest, Epochs: segment.EpochRange{Last: r.config.View.GetLineage().GetLatest()}}, err
 	}
 	key := sourcestate.ObjectKey{Key: version.GetReviewKey(), ResetCount: r.config.View.GetResetCount()}
 	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
 		key.Index--
 	}
-	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && title.IsReady(key.Track, key.Index) {
+	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && manifest.Epochs.Last != r.config.View.GetLineage().GetLatest() {
+		r.manifests.Invalidate(key)
+	} else if isCached && title.IsReady(key.Track, key.Index) {
 		return manifest, nil
 	}
 	object, err := title.Fetch(ctx, key.Key, onMissing)
@@ -143,7 +147,15 @@ func (r *Resolver) GetManifest(
 	}
 	return r.manifests.Get(ctx, key, otter.LoaderFunc[sourcestate.ObjectKey, Manifest](
 		func(ctx context.Context, _ sourcestate.ObjectKey) (Manifest, error) {
-			return r.decodeManifest(ctx, id, version, object)
+			manifest, err := r.decodeManifest(ctx, id, version, object)
+			if err != nil || key.Index == 0 || object.Epochs.First == 0 {
+				return manifest, err
+			}
+			first, err := title.Fetch(ctx, version.Key(segment.TrackManifest, 0), onMissing)
+			if err == nil {
+				manifest.Epochs.First = first.Epochs.First
+			}
+			return manifest, err
 		}))
 }
 
@@ -155,7 +167,8 @@ func (r *Resolver) decodeManifest(
 		return Manifest{}, err
 	}
 	return Manifest{
-		Manifest: manifest, IsSealed: object.IsSealed, storedBytes: len(object.Data), sidecarRevision: manifest.GetSidecarRevision(),
+		Manifest: manifest, IsSealed: object.IsSealed, Epochs: object.Epochs,
+		storedBytes: len(object.Data), sidecarRevision: manifest.GetSidecarRevision(),
 	}, nil
 }
 

@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -13,7 +12,16 @@ import (
 // A pack is a table, followed by the stored bytes of its objects in the same order.
 // The table is packMagic, and for each object its key, digest, size and attributes.
 // An optional first row has the zero key, no bytes, and the title ID as its provenance. No reader looks up that key.
-const packMagic = "playhead-pack-1\n" // It ends with the version of the format.
+const (
+	// packMagic ends with the version of the format.
+	packMagic = "playhead-pack-2\n"
+	// firstPackMagic differs only in that no attributes have an epoch, so all objects are of epoch 0.
+	firstPackMagic = "playhead-pack-1\n"
+)
+
+func isPackMagic(magic []byte) bool {
+	return string(magic) == packMagic || string(magic) == firstPackMagic
+}
 
 // maxTitleRowEnd exceeds the offset at which the row of the longest title ID ends.
 const maxTitleRowEnd = 3*segment.MaxTitleNameBytes + 256
@@ -29,21 +37,22 @@ type table map[segment.Key]tableRow
 
 func appendRow(buffer []byte, entry model.Entry) []byte {
 	buffer = binary.AppendUvarint(append(entry.Key.AppendTo(buffer), entry.Digest[:]...), uint64(entry.Size))
-	return model.AppendAttributes(buffer, entry.IsSealed, entry.Provenance)
+	return model.AppendAttributes(buffer, entry.IsSealed, entry.Provenance, entry.Epochs.First)
 }
 
 // readRow reverses appendRow, for the object at offset in pack.
 func readRow(input *codec.Decoder, pack *model.Pack, offset int) model.Entry {
 	entry := pack.NewEntry(input.ReadKey())
 	entry.Digest, entry.Size = input.ReadDigest(), int(input.ReadAtMost(uint64(max(pack.Size-offset, 0))))
-	entry.IsSealed, entry.Provenance = model.ReadAttributes(input)
+	entry.IsSealed, entry.Provenance, entry.Epochs.First = model.ReadAttributes(input)
 	return entry
 }
 
 // decodeTitleID returns the title ID in the first maxTitleRowEnd bytes of a pack, or "" unless it has titleHash.
 func decodeTitleID(prefix []byte, titleHash uint64) string {
-	rows, hasMagic := bytes.CutPrefix(prefix, []byte(packMagic))
-	if id := string(readRow(codec.NewDecoder(rows), &model.Pack{}, 0).Provenance); hasMagic && segment.HashTitle(id) == titleHash {
+	input := codec.NewDecoder(prefix)
+	hasMagic := isPackMagic(input.ReadFixed(len(packMagic)))
+	if id := string(readRow(input, &model.Pack{}, 0).Provenance); hasMagic && segment.HashTitle(id) == titleHash {
 		return id
 	}
 	return ""
@@ -69,7 +78,7 @@ func decodeTable(pack model.Pack, encoded []byte) (table, error) {
 		return nil, fmt.Errorf("%w: its table does not match digest %s", ErrDamaged, pack.TableDigest)
 	}
 	input := codec.NewDecoder(encoded)
-	if magic := string(input.ReadFixed(len(packMagic))); magic != packMagic {
+	if magic := input.ReadFixed(len(packMagic)); !isPackMagic(magic) {
 		return nil, fmt.Errorf("the pack starts with %q, expected %q", magic, packMagic)
 	}
 	rows := table{}

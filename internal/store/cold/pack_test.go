@@ -17,26 +17,43 @@ var testEntries = []model.Entry{
 	{Key: segment.Key{Index: 2}, Size: 5, Provenance: []byte("p")},
 }
 
-func TestTableHasFormat1(t *testing.T) {
-	pack, encoded := encodeTable(model.PackName{}, "", testEntries)
-	require.Equal(t, slices.Concat([]byte("playhead-pack-1\n"),
-		make([]byte, 21), []byte{1, 7}, make([]byte, 31), []byte{0xac, 2, 1},
-		make([]byte, 21), []byte{2}, make([]byte, 32), []byte{5, 2, 1, 'p'}), encoded)
+var encodedTestRows = slices.Concat(
+	make([]byte, 21), []byte{1, 7}, make([]byte, 31), []byte{0xac, 2, 1},
+	make([]byte, 21), []byte{2}, make([]byte, 32), []byte{5, 2, 1, 'p'})
+
+func TestTableOfFormat1HoldsObjectsOfEpoch0(t *testing.T) {
+	encoded := slices.Concat([]byte("playhead-pack-1\n"), encodedTestRows)
+	pack := model.Pack{Size: len(encoded) + 305, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded)}
+	rows, err := decodeTable(pack, encoded)
+	require.NoError(t, err)
+	for _, expected := range testEntries {
+		actual := rows[expected.Key].entry
+		actual.Pack, actual.Revision = nil, 0
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestTableHasFormat2(t *testing.T) {
+	restored := model.Entry{Key: segment.Key{Index: 3}, Epochs: segment.EpochRange{First: 300}}
+	pack, encoded := encodeTable(model.PackName{}, "", append(slices.Clone(testEntries), restored))
+	require.Equal(t, slices.Concat([]byte("playhead-pack-2\n"), encodedTestRows,
+		make([]byte, 21), []byte{3}, make([]byte, 32), []byte{0, 4, 0xac, 2}), encoded)
 	rows, err := decodeTable(pack, encoded)
 	require.NoError(t, err)
 	require.Equal(t, pack.Size-5, rows[testEntries[1].Key].offset)
 	require.True(t, rows[testEntries[0].Key].entry.IsSealed)
+	require.Equal(t, restored.Epochs, rows[restored.Key].entry.Epochs)
 
-	laterFormat := bytes.Replace(encoded, []byte("pack-1"), []byte("pack-2"), 1)
+	laterFormat := bytes.Replace(encoded, []byte("pack-2"), []byte("pack-3"), 1)
 	_, err = decodeTable(pack, laterFormat)
 	require.ErrorIs(t, err, ErrDamaged)
 	pack.TableDigest = segment.ComputeDigest(laterFormat)
 	_, err = decodeTable(pack, laterFormat)
-	require.ErrorContains(t, err, "pack-2")
+	require.ErrorContains(t, err, "pack-3")
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 
-func TestTitleIDIsAnEmptyRowOfFormat1(t *testing.T) {
+func TestTitleIDIsAnEmptyRow(t *testing.T) {
 	id := segment.EncodeTitleID(strings.Repeat(" ", segment.MaxTitleNameBytes))
 	pack, encoded := encodeTable(model.PackName{}, id, testEntries)
 	rows, err := decodeTable(pack, encoded)

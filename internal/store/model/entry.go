@@ -20,6 +20,8 @@ var (
 		"--capacity, or add two or more nodes of the same capacity with `playhead store add`")
 	// ErrRetired means that the title version was purged.
 	ErrRetired = errors.New("title version is retired")
+	// ErrConditionFailed means that nothing was committed, because the key that had to be absent has an entry.
+	ErrConditionFailed = errors.New("the key that the commit required to be absent has an entry")
 )
 
 // UploadID names one set of shards of one object. It is random, and unique
@@ -58,7 +60,7 @@ func (p Placement) GetNodes() (nodes NodeSet) {
 	return nodes
 }
 
-// Entry is the record of a ready object. Only Placement, Revision and Pack ever change.
+// Entry is the record of a ready object. Only Placement, Revision and Pack change once it is visible.
 type Entry struct {
 	Key segment.Key
 	// Digest and Size describe the stored bytes, which are ciphertext if IsSealed.
@@ -67,17 +69,19 @@ type Entry struct {
 	IsSealed bool
 	// Provenance is the publisher's record of what the object was made from. The store does not interpret it.
 	Provenance []byte
+	// Epochs.Last is not stored. A node sets it in each entry that it sends.
+	Epochs segment.EpochRange
 	// Revision counts the replacements of Placement.
 	Revision  uint32
 	Placement Placement
 	// Pack is set once the object is in the cold tier. It then has no placement, and the fields from
-	// Digest to Provenance are zero until they are read from the table of the pack.
+	// Digest to Epochs.First are zero until they are read from the table of the pack.
 	Pack *Pack
 }
 
 // AppendTo appends the binary encoding of the entry, for use on the wire.
 func (e Entry) AppendTo(buffer []byte) []byte {
-	if buffer = e.AppendValue(e.Key.AppendTo(buffer)); e.Pack != nil {
+	if buffer = binary.AppendUvarint(e.AppendValue(e.Key.AppendTo(buffer)), uint64(e.Epochs.Last)); e.Pack != nil {
 		buffer = e.Pack.AppendValue(binary.BigEndian.AppendUint64(buffer, e.Pack.ID))
 	}
 	return buffer
@@ -87,7 +91,7 @@ func (e Entry) AppendTo(buffer []byte) []byte {
 func DecodeEntry(encoded []byte) (Entry, error) {
 	input := codec.NewDecoder(encoded)
 	entry := readEntry(input, input.ReadKey())
-	if input.Len() > 0 {
+	if entry.Epochs.Last = segment.Epoch(input.ReadUint32()); input.Len() > 0 {
 		entry.Pack = new(ReadPackValue(input, PackName{Title: entry.Key.Title, ID: input.ReadFixed64()}))
 	}
 	return entry, input.Finish("entry")
@@ -97,7 +101,7 @@ func DecodeEntry(encoded []byte) (Entry, error) {
 func (e Entry) AppendValue(buffer []byte) []byte {
 	buffer = append(buffer, e.Digest[:]...)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Size))
-	buffer = AppendAttributes(buffer, e.IsSealed, e.Provenance)
+	buffer = AppendAttributes(buffer, e.IsSealed, e.Provenance, e.Epochs.First)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Revision))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(e.Placement.Upload))
 	buffer = append(buffer, e.Placement.DataShardCount, byte(len(e.Placement.Holders)))
@@ -109,7 +113,7 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 
 func readEntry(input *codec.Decoder, key segment.Key) Entry {
 	entry := Entry{Key: key, Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
-	entry.IsSealed, entry.Provenance = ReadAttributes(input)
+	entry.IsSealed, entry.Provenance, entry.Epochs.First = ReadAttributes(input)
 	entry.Revision = input.ReadUint32()
 	entry.Placement = Placement{Upload: UploadID(input.ReadFixed64()), DataShardCount: input.ReadUint8()}
 	entry.Placement.Holders = make([]Holder, input.ReadUint8())
@@ -123,28 +127,38 @@ func readEntry(input *codec.Decoder, key segment.Key) Entry {
 const (
 	flagSealed = 1 << iota
 	flagProvenance
+	flagEpoch
 	allFlags = 1<<iota - 1
 )
 
 // AppendAttributes appends the flags of an entry and the optional fields that they announce.
-func AppendAttributes(buffer []byte, isSealed bool, provenance []byte) []byte {
-	var flags byte
+func AppendAttributes(buffer []byte, isSealed bool, provenance []byte, epoch segment.Epoch) []byte {
+	flagOffset := len(buffer)
+	buffer = append(buffer, 0)
 	if isSealed {
-		flags |= flagSealed
+		buffer[flagOffset] |= flagSealed
 	}
-	if len(provenance) == 0 {
-		return append(buffer, flags)
+	if len(provenance) > 0 {
+		buffer[flagOffset] |= flagProvenance
+		buffer = codec.AppendString(buffer, string(provenance))
 	}
-	return codec.AppendString(append(buffer, flags|flagProvenance), string(provenance))
+	if epoch != 0 {
+		buffer[flagOffset] |= flagEpoch
+		buffer = binary.AppendUvarint(buffer, uint64(epoch))
+	}
+	return buffer
 }
 
 // ReadAttributes reverses AppendAttributes.
-func ReadAttributes(input *codec.Decoder) (isSealed bool, provenance []byte) {
+func ReadAttributes(input *codec.Decoder) (isSealed bool, provenance []byte, epoch segment.Epoch) {
 	flags := input.ReadAtMost(allFlags)
 	if flags&flagProvenance != 0 {
 		provenance = []byte(input.ReadString())
 	}
-	return flags&flagSealed != 0, provenance
+	if flags&flagEpoch != 0 {
+		epoch = segment.Epoch(input.ReadUint32())
+	}
+	return flags&flagSealed != 0, provenance, epoch
 }
 
 func (h Holder) appendTo(buffer []byte) []byte {

@@ -20,7 +20,7 @@ const (
 	// EventReset has no title. It reports that the store was restored to an earlier state, so all
 	// earlier events are void, EventRetired included. A snapshot of each current subscription follows.
 	EventReset
-	// EventSeries has no title. It reports a change of the store's series, which is 0 before the first one.
+	// EventSeries has no title. It reports a change of the store's series or epoch, which are 0 before the first one.
 	EventSeries
 )
 
@@ -32,9 +32,10 @@ type Event struct {
 	Ready map[segment.Track]segment.IndexSet
 	// Entry is set for EventReady.
 	Entry Entry
-	// Series and EndedSeries are set for EventSeries.
+	// Series, EndedSeries and Lineage are set for EventSeries.
 	Series      segment.Series
 	EndedSeries []segment.Series
+	Lineage     segment.Lineage
 }
 
 // MaxWatchTimeLag bounds how far a title's committed watch time is behind the time that a store node holds in memory.

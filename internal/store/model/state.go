@@ -53,8 +53,9 @@ type State struct {
 	RepairedIndex uint64
 	// RepairedTolerance is the number of losses that every placement is known to survive.
 	RepairedTolerance int
-	// Epochs is sorted by StartIndex. It is not part of the encoding.
-	Epochs []Epoch
+	// Spans and Epochs are not part of the encoding. See History.
+	Spans  []Span
+	Epochs EpochState
 	// AbortIndex is the BeforeIndex of the latest AbortUploads.
 	AbortIndex uint64
 	// EntryCount is the number of ready objects.

@@ -142,7 +142,7 @@ func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 
 func (c *Client) openObject(entry model.Entry, stored []byte) (Object, error) {
 	if !entry.IsSealed {
-		return Object{Data: stored, Digest: entry.Digest}, nil
+		return Object{Data: stored, Digest: entry.Digest, Epochs: entry.Epochs}, nil
 	}
 	if c.config.Sealer == nil {
 		return Object{}, problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", entry.Key)
@@ -151,5 +151,5 @@ func (c *Client) openObject(entry model.Entry, stored []byte) (Object, error) {
 	if err != nil {
 		return Object{}, fmt.Errorf("unseal %s: %w", entry.Key, err)
 	}
-	return Object{Data: plaintext, Digest: segment.ComputeDigest(plaintext), IsSealed: true}, nil
+	return Object{Data: plaintext, Digest: segment.ComputeDigest(plaintext), IsSealed: true, Epochs: entry.Epochs}, nil
 }

@@ -111,6 +111,8 @@ func decodeResponse(key segment.Key, response *storepb.Response) (model.Entry, e
 		return model.Entry{}, problem.Errorf(problem.VersionGone, "%w", model.ErrRetired)
 	case storepb.Code_SERIES_ENDED:
 		return model.Entry{}, problem.Errorf(problem.VersionGone, "%w", model.ErrSeriesEnded)
+	case storepb.Code_CONDITION_FAILED:
+		return model.Entry{}, model.ErrConditionFailed
 	case storepb.Code_FULL:
 		return model.Entry{}, problem.Errorf(problem.StoreFull, "%s", response.Message)
 	default:

@@ -118,11 +118,15 @@ func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 }
 
 func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {
-	return &storepb.Request{
+	request := &storepb.Request{
 		Operation: operation, Key: p.object.Key.AppendTo(make([]byte, 0, segment.KeySize)), Upload: uint64(p.object.Upload),
 		IsSealed: p.content.IsSealed, Provenance: p.content.Provenance,
 		Priority: p.object.Priority, AgeMilliseconds: storepb.ComputeAge(p.object.DueTime),
 	}
+	if p.content.AbsentKey != nil {
+		request.AbsentKey = p.content.AbsentKey.AppendTo(nil)
+	}
+	return request
 }
 
 // listMembersByKey puts the nodes that would end the epoch last. Before them come the coordinators

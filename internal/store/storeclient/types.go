@@ -14,6 +14,8 @@ type Object struct {
 	Digest segment.Digest
 	// IsSealed reports that the store holds the object as ciphertext.
 	IsSealed bool
+	// Epochs decides which URLs may serve the object.
+	Epochs segment.EpochRange
 }
 
 // Sealer encrypts objects of encrypted titles before they leave the process.
@@ -37,6 +39,8 @@ type Content struct {
 	IsDeferrable bool
 	// Slack lets only those publishes go first that start within that time.
 	Slack time.Duration
+	// AbsentKey, unless nil, makes the publish fail with model.ErrConditionFailed rather than commit after that key.
+	AbsentKey *segment.Key
 	// Series is upload.Object.Series. Objects that viewers can fetch need it.
 	Series *segment.Series
 	// Epoch, unless nil, makes the publish fail with ErrEpochEnded rather than commit in a store that was restored after that epoch.

@@ -21,8 +21,9 @@ type Watcher struct {
 	hasChanges wait.Signal
 	// position is the latest that a node has reported. Only the goroutine that calls onEvent uses it.
 	position *storepb.Position
-	// series is that of the latest EventSeries, and belongs to the same goroutine.
-	series segment.Series
+	// series and lineage are those of the latest EventSeries, and belong to the same goroutine.
+	series  segment.Series
+	lineage segment.Lineage
 
 	mutex         sync.Mutex
 	subscriptions map[segment.TitleVersion]subscription
@@ -148,20 +149,23 @@ func (w *Watcher) takeRequest() *storepb.WatchRequest {
 }
 
 func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
-	if response.IsRolledBack {
-		w.position = &storepb.Position{}
-		w.onEvent(model.Event{Kind: model.EventReset})
-		return errors.New("the store was restored to an earlier state") // The next stream sends new snapshots.
-	}
-	// A node that is behind position may not know the latest series.
-	isBehind := response.Position.GetAppliedIndex() < w.position.AppliedIndex
-	if series := segment.Series(response.Series); series != w.series && !isBehind {
-		w.series = series
-		event := model.Event{Kind: model.EventSeries, Series: series}
+	// A node that is behind position may not know the latest series or epoch.
+	isBehind := response.Position.GetAppliedIndex() < w.position.AppliedIndex && !response.IsRolledBack
+	series, lineage := segment.Series(response.Series), storepb.DecodeLineage(response.Epochs)
+	hasNewEpoch := !isBehind && lineage.GetLatest() != w.lineage.GetLatest()
+	if hasNewEpoch || !isBehind && series != w.series {
+		w.series, w.lineage = series, lineage
+		event := model.Event{Kind: model.EventSeries, Series: series, Lineage: lineage}
 		for _, ended := range response.EndedSeries {
 			event.EndedSeries = append(event.EndedSeries, segment.Series(ended))
 		}
 		w.onEvent(event)
+	}
+	// A client can have read objects after position, so a new epoch is a reset even if position has survived.
+	if response.IsRolledBack || hasNewEpoch && w.position.AppliedIndex > 0 {
+		w.position = &storepb.Position{}
+		w.onEvent(model.Event{Kind: model.EventReset})
+		return errors.New("the store was restored to an earlier state") // The next stream sends new snapshots.
 	}
 	if response.Position.GetAppliedIndex() > w.position.AppliedIndex {
 		w.position = response.Position

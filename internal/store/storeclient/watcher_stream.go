@@ -80,7 +80,9 @@ func (w *Watcher) followNode(ctx context.Context, member transport.Member) error
 	group.Go(func() error {
 		stream, err := storepb.NewStoreServiceClient(channel).Watch(ctx)
 		if err == nil {
-			err = stream.Send(&storepb.WatchRequest{LastPosition: w.position})
+			err = stream.Send(&storepb.WatchRequest{
+				LastPosition: w.position, Series: uint32(w.series), Epochs: storepb.EncodeLineage(w.lineage),
+			})
 		}
 		if err != nil {
 			return err

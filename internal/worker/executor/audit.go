@@ -126,7 +126,8 @@ func (e *Executor) publishAuditRecord(
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return e.commitObject(ctx, task, task.Title.Key(track, index), data)
+	_, isWinner, err = e.commitObject(ctx, task, task.Title.Key(track, index), data)
+	return isWinner, err
 }
 
 // scanSource runs the audit of run.track, and meanwhile takes the lease of each next interval.

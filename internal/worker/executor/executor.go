@@ -22,6 +22,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -280,12 +281,14 @@ func (e *Executor) enqueuePublish(
 }
 
 func (e *Executor) publishObject(ctx context.Context, task Task, track segment.Track, index uint32, data []byte) error {
-	_, err := e.commitObject(ctx, task, task.Title.Key(track, index), data)
+	_, _, err := e.commitObject(ctx, task, task.Title.Key(track, index), data)
 	return err
 }
 
-// commitObject makes key ready, and reports whether it holds this data.
-func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key, data []byte) (isWinner bool, err error) {
+// commitObject makes key ready, and reports whether winner holds this data.
+func (e *Executor) commitObject(
+	ctx context.Context, task Task, key segment.Key, data []byte,
+) (winner model.Entry, isWinner bool, err error) {
 	content := storeclient.Content{
 		Data: data, IsSealed: task.file.IsEncrypted(), UsesCoordinator: task.prefersFewRequests,
 		Series: new(task.Title.Generation.GetSeries()),
@@ -295,15 +298,11 @@ func (e *Executor) commitObject(ctx context.Context, task Task, key segment.Key,
 	}
 	err = e.runWhileProbeIsStored(ctx, task, func(ctx context.Context, epoch *uint64) (err error) {
 		content.Epoch = cmp.Or(task.pagesEpoch, epoch)
-		if content.Provenance, err = task.file.PreparePublish(ctx); err != nil {
-			return err
-		} else if _, isWinner, err = e.config.Store.PublishContent(ctx, key, content); err != nil {
-			return fmt.Errorf("publish %s: %w", key, err)
-		}
-		return nil
+		winner, isWinner, err = task.file.Publish(ctx, key, &content)
+		return err
 	})
 	if err != nil {
-		return false, err
+		return winner, false, err
 	}
-	return isWinner, cmp.Or(task.file.ConfirmPublish(ctx, content.Provenance), e.checkUsedProbe(ctx, task))
+	return winner, isWinner, cmp.Or(task.file.ConfirmPublish(ctx, content.Provenance), e.checkUsedProbe(ctx, task))
 }

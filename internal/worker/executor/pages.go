@@ -100,7 +100,7 @@ func (e *Executor) publishPages(ctx context.Context, task Task, manifest *segmen
 	group.SetLimit(pagePublishLimit)
 	for number, page := range pages {
 		group.Go(func() error {
-			_, err := e.commitObject(ctx, task, manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(number)), page)
+			_, _, err := e.commitObject(ctx, task, manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(number)), page)
 			return err
 		})
 	}

@@ -50,9 +50,11 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 			if e.config.StoresOnlyDigests && !request.GetShouldEncode() {
 				stored = segment.EncodeDigestRecord(segment.ComputeDigest(stored))
 			}
-			if response.IsCommitted, err = e.commitObject(ctx, task, task.Title.Key(task.Track, index), stored); err != nil {
+			winner, isWinner, err := e.commitObject(ctx, task, task.Title.Key(task.Track, index), stored)
+			if err != nil {
 				return err
 			}
+			response.IsCommitted, response.Epoch = isWinner, uint32(winner.Epochs.First)
 		}
 		if response.IsSealed = job.File.IsEncrypted(); response.IsSealed {
 			defer bufferpool.Put(response.Data) // The publish has sealed its own copy.

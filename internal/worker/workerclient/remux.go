@@ -53,7 +53,8 @@ func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (
 	} else if built.IsSealed {
 		built.Data, err = p.unsealer.OpenInPlace(key, built.Data)
 	}
-	built.Digest = segment.ComputeDigest(built.Data)
+	epoch := segment.Epoch(response.GetEpoch())
+	built.Digest, built.Epochs = segment.ComputeDigest(built.Data), segment.EpochRange{First: epoch, Last: epoch}
 	return built, err
 }
 

@@ -85,6 +85,9 @@ func (d *driver) processEvents(ctx context.Context, isFinished func() bool) erro
 				(<-d.events)()
 			}
 		}
+		if d.replica.NeedsEpoch() != d.node.GetStatus().NeedsEpoch {
+			d.node.status.Store(new(d.replica.GetStatus())) // Reads must stop before Flush applies another entry.
+		}
 		d.replica.Flush()
 		if err := cmp.Or(d.node.storage.CheckDamage(), d.jobErr, d.replica.Err()); err != nil {
 			return err

@@ -56,6 +56,8 @@ type Config struct {
 	CacheBytes int64
 	// CheckpointBytes is the log growth between compactions. 0 selects 64 MiB.
 	CheckpointBytes uint64
+	// IsRestored is storage.Config.IsRestored.
+	IsRestored bool
 	// FS is the file system of Directory. nil selects that of the operating system.
 	FS vfs.FS
 }
@@ -107,6 +109,7 @@ func Open(config Config) (*Node, error) {
 		ID: config.ID, Directory: config.Directory, Logger: config.Logger, CacheBytes: config.CacheBytes,
 		FS:            storage.BlockOnFullDisk(cmp.Or(config.FS, vfs.Default), config.Logger),
 		CanDiscardLog: len(config.Peers) >= 3, IsOnlyNode: len(config.Peers) == 1,
+		IsRestored: config.IsRestored, GetFileID: storage.GetFileID,
 	})
 	if err != nil {
 		return nil, err
@@ -157,7 +160,9 @@ func (n *Node) runDrivers(ctx context.Context) error {
 // the directory. Run must have returned or never have been called.
 func (n *Node) Close() error {
 	result := make(chan error, 1)
-	go func() { result <- errors.Join(n.driver.Load().close(), n.storage.Index.Flush(), n.storage.Close()) }()
+	go func() {
+		result <- errors.Join(n.driver.Load().close(), n.storage.Index.Flush(), n.storage.RenewOriginMarker(), n.storage.Close())
+	}()
 	select {
 	case err := <-result:
 		return err

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -98,6 +99,15 @@ func (n *Node) AcceptLoss(ctx context.Context) error {
 		respond(struct{}{})
 	})
 	return err
+}
+
+// ReportRollback calls replica.Replica.ReportRollback, and waits until epoch has ended.
+func (n *Node) ReportRollback(ctx context.Context, epoch segment.Epoch) error {
+	return wait.NewBackoff(replica.TickInterval, retryInterval).Retry(ctx, func() bool {
+		current := n.driver.Load()
+		current.postEvent(ctx, func() { current.replica.ReportRollback(epoch) })
+		return n.GetIndex().GetState().Epochs.GetLatest() != epoch
+	})
 }
 
 // ListUnappliedCommands calls replica.Replica.ListUnappliedCommands.

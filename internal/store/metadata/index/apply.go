@@ -30,12 +30,18 @@ func (c Commit) apply(tx *transaction) Result {
 		}
 		return Result{Outcome: Conflict, Entry: winner}
 	}
+	if c.AbsentKey != nil {
+		if block, bit := locateInBlock(*c.AbsentKey); tx.presence.current[block].bitmap&bit != 0 {
+			return Result{Outcome: ConditionFailed}
+		}
+	}
 	placement, _ := tx.mergeReceipts(nil, c.Upload)
 	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
 		return Result{Outcome: NotDurable}
 	}
 	entry := model.Entry{
 		Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Provenance: c.Provenance, Placement: placement,
+		Epochs: segment.EpochRange{First: tx.state.Epochs.GetLatest()},
 	}
 	tx.putEntry(entry)
 	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}

@@ -15,7 +15,7 @@ type Command interface {
 }
 
 // Commit makes an object ready if its key has no entry. Outcomes: Applied (also
-// for a repetition), Conflict, NotDurable and Retired.
+// for a repetition), Conflict, ConditionFailed, NotDurable and Retired.
 type Commit struct {
 	Key        segment.Key
 	Digest     segment.Digest
@@ -23,6 +23,8 @@ type Commit struct {
 	IsSealed   bool
 	Provenance []byte
 	Upload     model.Upload
+	// AbsentKey, unless nil, must have no entry.
+	AbsentKey *segment.Key
 }
 
 // ReplacePlacement changes the placement of the entry at Key.
@@ -77,10 +79,12 @@ const (
 	Retired
 	// NotFound means that the key has no entry, or that the node is not a member.
 	NotFound
+	// ConditionFailed means that Commit.AbsentKey has an entry.
+	ConditionFailed
 )
 
 func (o Outcome) String() string {
-	return [...]string{"applied", "conflict", "not durable", "retired", "not found"}[o]
+	return [...]string{"applied", "conflict", "not durable", "retired", "not found", "condition failed"}[o]
 }
 
 // Result is the result of one command.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
@@ -31,6 +32,9 @@ const (
 	tagForgetPack
 	tagEndSeries
 	tagStartSeries
+	tagStartEpoch
+	// tagConditionalCommit and Commit.AbsentKey precede the fields of tagCommit.
+	tagConditionalCommit
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -57,10 +61,9 @@ func DecodeCommands(encoded []byte) ([]Command, error) {
 func readCommand(input *codec.Decoder) Command {
 	switch input.ReadUint8() {
 	case tagCommit:
-		commit := Commit{Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
-		commit.IsSealed, commit.Provenance = model.ReadAttributes(input)
-		commit.Upload = model.ReadUpload(input)
-		return commit
+		return readCommit(input, nil)
+	case tagConditionalCommit:
+		return readCommit(input, new(input.ReadKey()))
 	case tagReplacePlacement:
 		return ReplacePlacement{Key: input.ReadKey(), ExpectedRevision: input.ReadUint32(), Upload: model.ReadUpload(input)}
 	case tagAbortUploads:
@@ -99,10 +102,19 @@ func readCommand(input *codec.Decoder) Command {
 		return EndSeries{}
 	case tagStartSeries:
 		return StartSeries{Nonce: input.ReadUvarint()}
+	case tagStartEpoch:
+		return readStartEpoch(input)
 	default:
 		input.Fail()
 		return nil
 	}
+}
+
+func readCommit(input *codec.Decoder, absentKey *segment.Key) Commit {
+	commit := Commit{AbsentKey: absentKey, Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
+	commit.IsSealed, commit.Provenance, _ = model.ReadAttributes(input)
+	commit.Upload = model.ReadUpload(input)
+	return commit
 }
 
 func readTime(input *codec.Decoder) time.Time { return time.Unix(int64(input.ReadUvarint()), 0) }
@@ -112,9 +124,14 @@ func appendTime(buffer []byte, value time.Time) []byte {
 }
 
 func (c Commit) appendTo(buffer []byte) []byte {
-	buffer = append(c.Key.AppendTo(append(buffer, tagCommit)), c.Digest[:]...)
+	if c.AbsentKey == nil {
+		buffer = append(buffer, tagCommit)
+	} else {
+		buffer = c.AbsentKey.AppendTo(append(buffer, tagConditionalCommit))
+	}
+	buffer = append(c.Key.AppendTo(buffer), c.Digest[:]...)
 	buffer = binary.AppendUvarint(buffer, uint64(uint32(c.Size)))
-	return c.Upload.AppendTo(model.AppendAttributes(buffer, c.IsSealed, c.Provenance))
+	return c.Upload.AppendTo(model.AppendAttributes(buffer, c.IsSealed, c.Provenance, 0))
 }
 
 func (c ReplacePlacement) appendTo(buffer []byte) []byte {

@@ -20,12 +20,14 @@ const (
 	// Its value is the title ID, or empty if that is unknown.
 	// The pack records of a version follow its entries: see encodePackKey.
 	prefixEntry
-	// prefixEpoch and a log index hold the ID of the epoch that starts there.
-	prefixEpoch
+	// prefixSpan and a log index hold the ID of the model.Span that starts there.
+	prefixSpan
 	// prefixRetention alone holds the fields of the latest SetRetention.
 	prefixRetention
 	// prefixPending and a pack name hold the fields of BeginPack, until the pack is committed or deleted.
 	prefixPending
+	// prefixEpochs alone holds the model.EpochState.
+	prefixEpochs
 )
 
 const titleKeySize = 1 + segment.TitleVersionSize

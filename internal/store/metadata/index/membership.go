@@ -34,7 +34,7 @@ func (c StartIncarnation) apply(tx *transaction) Result {
 	}
 	member.Incarnation, member.Nonce, member.Address = tx.state.AppliedIndex, c.Nonce, c.Address
 	tx.state.PutMember(member)
-	tx.startEpoch(c.Nonce)
+	tx.startSpan(c.Nonce)
 	tx.startSeries(c.Nonce)
 	if tx.state.LostNodes.Contains(c.Node) {
 		tx.state.LostNodes &^= model.NewNodeSet(c.Node)

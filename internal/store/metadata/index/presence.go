@@ -53,16 +53,22 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry, hasPacks b
 		c.current, c.previous = map[segment.Key]presence{}, c.current
 	}
 	var misses []blockRead
+	addBlock := func(key segment.Key) {
+		block, _ := locateInBlock(key)
+		if _, isCurrent := c.current[block]; isCurrent {
+			return
+		}
+		var isCached bool
+		if c.current[block], isCached = c.previous[block]; !isCached {
+			misses = append(misses, blockRead{block: block, firstKey: encodeEntryKey(block), hasPacks: hasPacks})
+		}
+	}
 	for _, entry := range entries {
 		for _, command := range entry.Commands {
-			commit, isCommit := command.(Commit)
-			block, _ := locateInBlock(commit.Key)
-			if _, isCurrent := c.current[block]; isCurrent || !isCommit {
-				continue
-			}
-			var isCached bool
-			if c.current[block], isCached = c.previous[block]; !isCached {
-				misses = append(misses, blockRead{block: block, firstKey: encodeEntryKey(block), hasPacks: hasPacks})
+			if commit, isCommit := command.(Commit); isCommit {
+				if addBlock(commit.Key); commit.AbsentKey != nil {
+					addBlock(*commit.AbsentKey)
+				}
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func (tx *transaction) applyEntry(entry LogEntry) []Result {
 	tx.state.AppliedIndex = entry.Index
 	if entry.Term != tx.state.AppliedTerm {
 		tx.state.AppliedTerm = entry.Term
-		tx.startEpoch(entry.Term)
+		tx.startSpan(entry.Term)
 	}
 	results := make([]Result, len(entry.Commands))
 	for offset, command := range entry.Commands {

@@ -35,7 +35,9 @@ type Config struct {
 	Propose func(context.Context, ...index.Command) ([]index.Result, error)
 	// BacklogPath is the file of the titles whose watch times could not be committed.
 	BacklogPath string
-	Logger      *slog.Logger
+	// ReportRollback is consensus.Node.ReportRollback.
+	ReportRollback func(context.Context, segment.Epoch) error
+	Logger         *slog.Logger
 }
 
 // Hub distributes index changes to streams. It is safe for concurrent use.
@@ -145,6 +147,7 @@ func (h *Hub) PublishChanges(changes index.Changes) {
 			h.titles[entry.Key.Title] = subscribed
 			h.recorder.markWatched(entry.Key.Title, subscribed.id, nil)
 		}
+		entry.Epochs.Last = h.config.Index.GetState().Epochs.GetLatest()
 		encoded := entry.AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))
 		for _, subscriber := range subscribed.subscribers {
 			subscriber.queueEventLocked(&subscriber.readyEntries, encoded)

@@ -81,8 +81,8 @@ func (s *stream) receiveRequests(ctx context.Context, requests chan<- *storepb.W
 		if err != nil {
 			return err
 		}
-		if position := request.LastPosition; position != nil {
-			go s.checkHistory(ctx, model.Position{AppliedIndex: position.AppliedIndex, EpochID: position.EpochId})
+		if request.LastPosition != nil {
+			go s.checkHistory(ctx, request)
 		}
 		select {
 		case requests <- request:
@@ -92,10 +92,11 @@ func (s *stream) receiveRequests(ctx context.Context, requests chan<- *storepb.W
 	}
 }
 
-// checkHistory finds out whether the store's history includes position. Only a read
-// barrier tells a node that lags behind position from one that was restored to an earlier state.
-func (s *stream) checkHistory(ctx context.Context, position model.Position) {
+// checkHistory finds out whether the store's history includes the position of request. Only a read
+// barrier tells a node that lags behind it from one that was restored to an earlier state.
+func (s *stream) checkHistory(ctx context.Context, request *storepb.WatchRequest) {
 	config := s.hub.config
+	position := model.Position{AppliedIndex: request.LastPosition.AppliedIndex, SpanID: request.LastPosition.SpanId}
 	err := wait.NewBackoff(heartbeatInterval/10, heartbeatInterval).Retry(ctx, func() bool {
 		if config.Index.GetState().AppliedIndex >= position.AppliedIndex {
 			return true
@@ -103,8 +104,15 @@ func (s *stream) checkHistory(ctx context.Context, position model.Position) {
 		_, err := config.Propose(ctx)
 		return err == nil
 	})
-	if state := config.Index.GetState(); err == nil {
-		isRolledBack := state.AppliedIndex < position.AppliedIndex || state.HasDivergedFrom(position)
+	state := config.Index.GetState()
+	isRolledBack := state.AppliedIndex < position.AppliedIndex || state.GetHistory().HasDivergedFrom(position)
+	// A new epoch or series shows that the store knows of the rollback.
+	if epoch := state.Epochs.GetLatest(); err == nil && isRolledBack && !state.Series.HasEnded(segment.Series(request.Series)) &&
+		storepb.DecodeLineage(request.Epochs).Contains(epoch) {
+		config.Logger.Warn("a client has seen commits that the index lacks, so a new epoch starts, and titles get new URLs")
+		err = config.ReportRollback(ctx, epoch)
+	}
+	if err == nil {
 		s.isRolledBack.Store(isRolledBack)
 		s.isContinuous.Store(!isRolledBack)
 		s.hasEvents.Notify()
@@ -211,14 +219,15 @@ func (s *stream) sendResponse(response *storepb.WatchResponse) error {
 	response.RetiredTitles = append(response.RetiredTitles, s.retiredTitles...)
 	s.readyEntries, s.retiredTitles = nil, nil
 	s.hub.mutex.Unlock()
+	response.IsRolledBack = s.isRolledBack.Load()
 	isContinuous, state := s.isContinuous.Load(), s.hub.config.Index.GetState()
-	response.IsRolledBack, response.Series = s.isRolledBack.Load(), uint32(state.Series.Latest)
+	response.Series, response.Epochs = uint32(state.Series.Latest), storepb.EncodeLineage(state.Epochs.Lineage)
 	for _, series := range state.Series.Ended {
 		response.EndedSeries = append(response.EndedSeries, uint32(series))
 	}
 	if isContinuous {
-		position := state.GetPosition()
-		response.Position = &storepb.Position{AppliedIndex: position.AppliedIndex, EpochId: position.EpochID}
+		position := state.GetHistory().GetPosition()
+		response.Position = &storepb.Position{AppliedIndex: position.AppliedIndex, SpanId: position.SpanID}
 	}
 	return s.server.Send(response)
 }

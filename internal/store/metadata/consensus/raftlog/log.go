@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 )
 
 // metadataKey sorts after every entry key, so that flushed tables overlap few older ones.
-var metadataKey = []byte{0xff}
+// spansKey holds the spans of GetHistory.
+var metadataKey, spansKey = []byte{0xff}, []byte{0xff, 1}
 
 // Log implements the log methods of raft.Storage. Reads are safe from any
 // goroutine and see only durable writes.
@@ -41,6 +43,7 @@ type Log struct {
 
 	mutex    sync.Mutex
 	metadata Metadata
+	spans    []model.Span
 	// tail caches the newest entries. It is empty or ends at metadata.Last.
 	tail      []*raftpb.Entry
 	tailBytes uint64
@@ -58,11 +61,12 @@ func Open(config database.Config) (*Log, error) {
 		return nil, err
 	}
 	metadata, _, err := database.Get(db, metadataKey, decodeMetadata)
-	if err != nil {
+	spans, _, spansErr := database.Get(db, spansKey, model.DecodeSpans)
+	if err := cmp.Or(err, spansErr); err != nil {
 		db.Close()
 		return nil, config.DescribeDamage(err)
 	}
-	return &Log{config: config, db: db, metadata: metadata}, nil
+	return &Log{config: config, db: db, metadata: metadata, spans: spans}, nil
 }
 
 // CheckFiles calls database.Scrubber.CheckFiles. Like Flush, it is safe during and after Close.
@@ -103,6 +107,13 @@ func (l *Log) GetMetadata() Metadata {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.metadata
+}
+
+// GetHistory returns the longest Update.History so far. It identifies the log's history after the loss of the index.
+func (l *Log) GetHistory() model.History {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return model.History{AppliedIndex: l.metadata.HistoryIndex, Spans: l.spans}
 }
 
 // FirstIndex implements raft.Storage.

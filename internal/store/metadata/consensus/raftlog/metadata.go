@@ -34,6 +34,16 @@ type HardState struct {
 	// IsBlank holds from the creation of the log until the node completes a recovery.
 	// Until then the log holds only copies, and not what the node acknowledged earlier.
 	IsBlank bool
+	// Restore is the latest that the node has heard of.
+	Restore Restore
+}
+
+// Restore describes the log with which a restored store has started.
+type Restore struct {
+	// CommitIndex is the last entry that is certain to be in the undone history too. LastIndex identifies the restore.
+	CommitIndex, LastIndex uint64
+	// IsDeclared means that an operator has declared it.
+	IsDeclared bool
 }
 
 // Metadata is everything in the log but its entries.
@@ -45,6 +55,8 @@ type Metadata struct {
 	AppendedBytes uint64
 	// AdditionIndexes holds, by node ID, the index of the first configuration change of the node, or 0.
 	AdditionIndexes [model.MaxNodeCount + 1]uint64
+	// HistoryIndex is the end of Log.GetHistory.
+	HistoryIndex uint64
 }
 
 // GetAddedNodes returns the nodes that a log entry adds, whether or not it is committed.
@@ -68,7 +80,10 @@ func (m *Metadata) removeAdditions(firstIndex uint64) {
 
 // listFields returns the fields in the order of the on-disk format.
 func (m *Metadata) listFields() []any {
-	return []any{&m.Term, &m.Vote, &m.Commit, &m.Lost, &m.Compacted, &m.Last, &m.AppendedBytes, &m.AdditionIndexes, &m.IsBlank}
+	return []any{
+		&m.Term, &m.Vote, &m.Commit, &m.Lost, &m.Compacted, &m.Last, &m.AppendedBytes, &m.AdditionIndexes, &m.IsBlank,
+		&m.Restore, &m.HistoryIndex,
+	}
 }
 
 func encodeMetadata(metadata Metadata) (encoded []byte, err error) {
@@ -81,7 +96,8 @@ func encodeMetadata(metadata Metadata) (encoded []byte, err error) {
 }
 
 func decodeMetadata(encoded []byte) (metadata Metadata, err error) {
-	input := bytes.NewReader(append(slices.Clip(encoded), 0)) // Format 2 ends before IsBlank.
+	// Format 2 ends before IsBlank, and the formats before 8 after it.
+	input := bytes.NewReader(slices.Concat(encoded, make([]byte, 1+binary.Size(metadata.Restore)+binary.Size(metadata.HistoryIndex))))
 	for _, field := range metadata.listFields() {
 		err = cmp.Or(err, binary.Read(input, binary.BigEndian, field))
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // Update is one atomic write. Its parts take effect in field order.
@@ -20,6 +21,8 @@ type Update struct {
 	CompactThrough Position
 	// Entries are consecutive. They replace all entries from their first index on.
 	Entries []*raftpb.Entry
+	// History is that of the index. It is ignored unless it is longer than Log.GetHistory.
+	History model.History
 }
 
 // Save writes and syncs update. Calls must not overlap, and an error is final.
@@ -36,6 +39,15 @@ func (l *Log) Save(update Update) error {
 			return err
 		}
 	}
+	spans := l.GetHistory().Spans
+	if update.History.AppliedIndex > metadata.HistoryIndex {
+		if len(update.History.Spans) != len(spans) || update.History.HasDivergedFrom(l.GetHistory().GetPosition()) {
+			if err := batch.Set(spansKey, model.AppendSpans(nil, update.History.Spans...), nil); err != nil {
+				return err
+			}
+		}
+		metadata.HistoryIndex, spans = update.History.AppliedIndex, update.History.Spans
+	}
 	encoded, err := encodeMetadata(metadata)
 	if err := errors.Join(err, batch.Set(metadataKey, encoded, nil)); err != nil {
 		return err
@@ -44,7 +56,7 @@ func (l *Log) Save(update Update) error {
 		return err
 	}
 	l.writeEndMarker(metadata.AppendedBytes)
-	l.publish(metadata, update.Entries)
+	l.publish(metadata, spans, update.Entries)
 	return nil
 }
 
@@ -90,10 +102,10 @@ func appendEntry(batch *pebble.Batch, metadata *Metadata, entry *raftpb.Entry) e
 	return errors.Join(err, batch.Set(key, encoded, nil))
 }
 
-func (l *Log) publish(metadata Metadata, entries []*raftpb.Entry) {
+func (l *Log) publish(metadata Metadata, spans []model.Span, entries []*raftpb.Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.metadata = metadata
+	l.metadata, l.spans = metadata, spans
 	for _, entry := range entries {
 		for last := len(l.tail) - 1; last >= 0 && l.tail[last].GetIndex() >= entry.GetIndex(); last-- {
 			l.tailBytes -= measureEntry(l.tail[last])

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -33,11 +34,8 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 	if cause := r.findRefusalCause(message); cause != consensuspb.Refusal_NONE {
 		if cause == consensuspb.Refusal_DIVERGED_HISTORY {
 			r.recordForeignNode(message)
-		} else if cause == consensuspb.Refusal_DUPLICATE && message.GetPoll() == nil {
-			return false
 		}
-		refusal := &consensuspb.Refusal{RefusedNonce: message.GetNonce(), Cause: cause}
-		r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
+		r.sendRefusal(message, cause)
 		return false
 	}
 	r.peers[from].lastMessageTick = r.tick
@@ -55,7 +53,16 @@ func (r *Replica) isForeign(clusterID uint64) bool {
 }
 
 func getPosition(message *consensuspb.Message) model.Position {
-	return model.Position{AppliedIndex: message.GetAppliedIndex(), EpochID: message.GetEpochId()}
+	return model.Position{AppliedIndex: message.GetAppliedIndex(), SpanID: message.GetSpanId()}
+}
+
+// getHistory returns that of the index, or that of the log while the index is being rebuilt.
+func (r *Replica) getHistory() model.History {
+	logged := r.Storage.Log.GetHistory()
+	if logged.AppliedIndex > r.state.AppliedIndex && !failpoint.IsActive(failpoint.LogWithoutHistory) {
+		return logged
+	}
+	return r.state.GetHistory()
 }
 
 func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Refusal_Cause {
@@ -64,7 +71,7 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 	switch {
 	case r.isForeign(message.GetClusterId()):
 		return consensuspb.Refusal_FOREIGN_CLUSTER
-	case r.state.HasDivergedFrom(getPosition(message)):
+	case r.getHistory().HasDivergedFrom(getPosition(message)):
 		return consensuspb.Refusal_DIVERGED_HISTORY
 	case incarnation > 0 && incarnation < member.Incarnation:
 		return consensuspb.Refusal_SUPERSEDED
@@ -81,7 +88,9 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 func (r *Replica) handleRefusal(message *consensuspb.Message) {
 	switch refusal := message.GetRefusal(); {
 	case refusal.GetRefusedNonce() != r.nonce:
-	case r.state.HasDivergedFrom(getPosition(message)): // The sender's record of this node is from another history.
+	case refusal.GetCause() == consensuspb.Refusal_UNDECLARED_COPY:
+		r.err = r.Storage.MarkAbandoned()
+	case r.getHistory().HasDivergedFrom(getPosition(message)): // The sender's record of this node is from another history.
 		r.recordForeignNode(message)
 	case refusal.GetCause() == consensuspb.Refusal_SUPERSEDED:
 		r.err = ErrSuperseded
@@ -132,14 +141,20 @@ func (r *Replica) sendReply(request, reply *consensuspb.Message) {
 	r.sendToAddress(getSender(request), request.GetAddress(), reply)
 }
 
+func (r *Replica) sendRefusal(refused *consensuspb.Message, cause consensuspb.Refusal_Cause) {
+	refusal := &consensuspb.Refusal{RefusedNonce: refused.GetNonce(), Cause: cause}
+	r.sendReply(refused, &consensuspb.Message{Body: &consensuspb.Message_Refusal{Refusal: refusal}})
+}
+
 func (r *Replica) sendToAddress(to model.NodeID, address string, message *consensuspb.Message) {
 	if address == "" {
 		return
 	}
 	message.From, message.To, message.Address = uint32(r.ID), uint32(to), r.Peers[r.ID]
 	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
-	position := r.state.GetPosition()
-	message.AppliedIndex, message.EpochId = position.AppliedIndex, position.EpochID
+	position := r.getHistory().GetPosition()
+	message.AppliedIndex, message.SpanId = position.AppliedIndex, position.SpanID
 	message.SyncedCommit, message.StableIndex = r.Storage.Log.GetMetadata().Commit, r.stability.index
+	r.addEpochFields(message)
 	r.Environment.Send(address, message)
 }

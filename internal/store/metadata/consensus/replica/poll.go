@@ -107,7 +107,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 // removeInvalidReplies deletes the replies of nodes of other clusters or histories, and of those declared lost.
 func (c *recovery) removeInvalidReplies() {
 	for reply := range c.iterateReplies() {
-		if c.isForeign(reply.clusterID) || c.state.HasDivergedFrom(reply.position) ||
+		if c.isForeign(reply.clusterID) || c.getHistory().HasDivergedFrom(reply.position) ||
 			c.writer.next.HardState.Lost.Contains(reply.from) {
 			c.replies[reply.from] = nil
 		}

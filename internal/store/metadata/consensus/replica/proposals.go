@@ -54,7 +54,7 @@ func (r *Replica) Propose(proposal Proposal) {
 
 func (v *voter) submitProposals() {
 	queue, status := &v.proposals, v.raft.BasicStatus()
-	if status.Lead == 0 {
+	if status.Lead == 0 || v.NeedsEpoch() {
 		return
 	}
 	for len(queue.waiting) > 0 && len(queue.batches) < maxPendingBatches {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -41,6 +42,9 @@ type recovery struct {
 	isFinishing bool
 }
 
+// The ways in which a recovery completes.
+const barrierMethod, pollMethod, snapshotMethod = "barrier", "poll", "snapshot"
+
 func newRecovery(r *Replica, resumeIndex uint64) *recovery {
 	// The first round exceeds every round of an earlier recovery with the same nonce.
 	return &recovery{Replica: r, startTick: r.tick, resumeIndex: resumeIndex, round: uint64(r.tick) << 16}
@@ -77,7 +81,9 @@ func (c *recovery) advance() {
 	case c.mayHaveMissedRestore():
 		c.copyLog()
 	default:
-		c.canRead = c.canRead || c.hasCaughtUpWithMajority()
+		// URLs that are issued before the poll of a restored store completes would end at once.
+		mayAwaitEpoch := c.tick-c.startTick < silenceTicks && c.findOrigin() != storage.Original
+		c.canRead = c.canRead || c.hasCaughtUpWithMajority() && !mayAwaitEpoch
 		switch method := c.findCompletedMethod(); {
 		case method != "":
 			c.finish(method)
@@ -120,17 +126,17 @@ func (c *recovery) findCompletedMethod() string {
 	case c.resumeIndex > 0:
 		hasNoSource := c.tick-c.startTick > silenceTicks && c.selectRepliers(c.hasMissingEntries) == 0
 		if c.state.AppliedIndex >= c.resumeIndex || hasNoSource {
-			return "snapshot"
+			return snapshotMethod
 		}
 	// Each replier has durably withdrawn any declaration that this node is lost,
 	// and one of f+1 keeps its disk.
 	case failpoint.ChooseValue(failpoint.BarrierOfEarlierStart, c.incarnation > 0, isMember) &&
 		(c.getRepliers()&c.state.GetMemberSet()).Len() > c.state.GetFaultTolerance():
-		return "barrier"
+		return barrierMethod
 	case isMember && c.tick-firstTick >= reconnectTicks && c.isPollComplete() && !c.isMajorityLost() &&
 		(c.getNodesWithNewerLog()|c.getNodesWithNewerIndex() == 0 || failpoint.IsActive(failpoint.PollWithoutLogCopy)),
 		isMember && failpoint.IsActive(failpoint.RestartWithoutRecovery):
-		return "poll"
+		return pollMethod
 	}
 	return ""
 }
@@ -145,10 +151,14 @@ func (c *recovery) adoptHighestTerm() {
 
 func (c *recovery) finish(method string) {
 	c.Logger.Info("store recovery is complete", "method", method, "applied_index", c.state.AppliedIndex)
+	if method == pollMethod {
+		c.detectRestore()
+	}
 	c.adoptHighestTerm()
 	c.adoptConfirmedAddresses()
 	c.writer.next.HardState.Lost = c.getAgreedLostNodes()
 	c.writer.next.HardState.IsBlank = false
 	c.isFinishing = true
+	c.writer.addCallback(c.markOriginal)
 	c.writer.addCallback(c.startVoter)
 }

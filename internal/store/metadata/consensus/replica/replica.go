@@ -29,6 +29,8 @@ const (
 	silenceTicks = ticksPerSecond
 	// firstTick makes the zero lastMessageTick of every peer expired.
 	firstTick = silenceTicks
+	// historyTicks bounds the time for which the log of an idle node lacks the history of its index.
+	historyTicks = ticksPerSecond / 4
 	// reconnectTicks lets a running cluster contact this node before it creates a cluster or completes a poll.
 	// All nodes in an outdated configuration, or in a backup, may be a minority or former members.
 	reconnectTicks = 2 * ticksPerSecond / 5
@@ -98,6 +100,8 @@ type Replica struct {
 	tick  int
 	peers [model.MaxNodeCount + 1]peer
 	err   error
+	// origin is that of Storage, and becomes storage.Original with the end of a recovery.
+	origin storage.Origin
 	// divergenceTick is the time of the latest message from a removed node with another history.
 	divergenceTick int
 
@@ -124,6 +128,7 @@ func New(config Config) *Replica {
 		clusterID: config.Storage.GetClusterID(),
 		state:     config.Storage.Index.GetState(),
 		tick:      firstTick,
+		origin:    config.Storage.GetOrigin(),
 	}
 	for id, address := range config.Peers {
 		r.peers[id].address = address
@@ -156,6 +161,9 @@ func (r *Replica) Close() error {
 func (r *Replica) Tick() {
 	r.tick++
 	r.writer.isCommitDue = true
+	if r.tick%historyTicks == 0 && r.state.AppliedIndex > r.Storage.Log.GetMetadata().HistoryIndex {
+		r.writer.next.History = r.state.GetHistory()
+	}
 	if r.recovery != nil {
 		r.recovery.handleTick()
 	} else {
@@ -190,6 +198,7 @@ func (r *Replica) Step(message *consensuspb.Message) {
 		return
 	}
 	r.stability.observeMessage(message)
+	r.mergeRestore(getRestore(message))
 	switch body := message.GetBody().(type) {
 	case *consensuspb.Message_Poll:
 		if r.hasReplayed {

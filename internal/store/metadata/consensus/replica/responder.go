@@ -61,6 +61,7 @@ func (r *Replica) answerPoll(message *consensuspb.Message) {
 		CommittedLostNodes: uint32(r.state.LostNodes),
 		RemovedNodes:       uint32(r.state.RemovedNodes),
 		IsBlank:            metadata.IsBlank,
+		Origin:             uint32(r.origin),
 	}
 	for id := range r.peers {
 		reply.Addresses = append(reply.Addresses, r.getAddress(model.NodeID(id)))

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -48,13 +49,18 @@ func newRemovalNotice(isReply bool) *consensuspb.Message {
 	return &consensuspb.Message{Body: &consensuspb.Message_RemovalNotice{RemovalNotice: notice}}
 }
 
-// handleDivergedNode ends the replica for good if a node that it has removed has committed a start in another history.
+// handleDivergedNode ends one side for good if a node that this one has removed has committed a start in another
+// history. That is this node if an operator has declared the restore, and otherwise the other one, if this one runs.
 func (r *Replica) handleDivergedNode(message *consensuspb.Message) {
 	if r.isForeign(message.GetClusterId()) || !r.state.RemovedNodes.Contains(getSender(message)) {
 		return
 	}
-	if r.divergenceTick = r.tick; message.GetIncarnation() > 0 {
+	switch r.divergenceTick = r.tick; {
+	case message.GetIncarnation() == 0:
+	case !r.state.Epochs.Contains(segment.Epoch(message.GetDeclaredEpoch())):
 		r.err = r.Storage.MarkAbandoned()
+	case r.incarnation > 0:
+		r.sendRefusal(message, consensuspb.Refusal_UNDECLARED_COPY)
 	}
 }
 

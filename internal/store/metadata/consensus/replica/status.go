@@ -18,6 +18,8 @@ type Status struct {
 	IsRecovering bool
 	// CanRead means that the index has caught up with a majority since the start.
 	CanRead bool
+	// NeedsEpoch is Replica.NeedsEpoch. It excludes CanRead.
+	NeedsEpoch bool
 	// CanWrite means that the index holds this start's incarnation, so the node may
 	// issue receipts. Proposals also need a Leader.
 	CanWrite bool
@@ -59,8 +61,10 @@ func (r *Replica) GetStatus() Status {
 	hardState := r.writer.next.HardState
 	status := Status{
 		Term: hardState.Term, CommitIndex: hardState.Commit, Lost: hardState.Lost.ListIDs(),
-		IsRecovering: r.recovery != nil, CanRead: r.canRead, CanWrite: r.canRead && r.incarnation > 0, Incarnation: r.incarnation,
+		IsRecovering: r.recovery != nil, NeedsEpoch: r.NeedsEpoch(), Incarnation: r.incarnation,
 	}
+	status.CanRead = r.canRead && !status.NeedsEpoch
+	status.CanWrite = status.CanRead && r.incarnation > 0
 	if r.writer.isBusy {
 		status.WriteStall = time.Duration(r.tick-r.writer.startTick) * TickInterval
 	}
@@ -84,6 +88,8 @@ func (r *Replica) GetStatus() Status {
 		if missing != 0 {
 			status.Reason += "; " + r.explainMissingNodes(missing)
 		}
+	} else if status.NeedsEpoch {
+		status.Reason = "committing the epoch that follows a restore"
 	} else if !status.CanWrite {
 		status.Reason = "committing the start of this node"
 	} else if !r.state.Series.IsOpen() {

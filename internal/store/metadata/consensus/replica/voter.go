@@ -30,6 +30,8 @@ type voter struct {
 	acknowledged raftlog.Position
 	// barrierTicks holds, by node, the tick before which no further barrier is proposed.
 	barrierTicks [model.MaxNodeCount + 1]int
+	// nextEpochTick is the same for index.StartEpoch.
+	nextEpochTick int
 }
 
 // startVoter ends the recovery. The hard state is durable and no job is running.
@@ -66,6 +68,9 @@ func (v *voter) handleTick() {
 	} else {
 		v.advanceElection()
 	}
+	if v.NeedsEpoch() && v.isLeader() {
+		v.proposeEpoch()
+	}
 	if v.tick%(2*pollTicks) == 0 {
 		v.proposeMemberStates()
 	}
@@ -84,7 +89,7 @@ func (v *voter) isLeader() bool { return v.getLeader() == v.ID }
 
 func (v *voter) proposeBarrier(process index.Process, previousIncarnation uint64) {
 	member, isMember := v.state.FindMember(process.Node)
-	if !isMember || member.Nonce == process.Nonce || member.Incarnation != previousIncarnation {
+	if !isMember || member.Nonce == process.Nonce || member.Incarnation != previousIncarnation || v.NeedsEpoch() {
 		return
 	}
 	barrier := index.StartIncarnation{Process: process, PreviousIncarnation: previousIncarnation}
@@ -104,6 +109,9 @@ func (v *voter) handleMessage(encoded []byte) {
 		snapshotIndex > v.raft.BasicStatus().GetCommit() {
 		v.Logger.Info("the leader has compacted entries that this node lacks", "compacted_index", snapshotIndex)
 		v.voter, v.recovery = nil, newRecovery(v.Replica, snapshotIndex)
+		return
+	}
+	if message.GetType() == raftpb.MsgProp && v.NeedsEpoch() {
 		return
 	}
 	if message.GetType() == raftpb.MsgPreVote && !v.arbitratePreVote(message) {

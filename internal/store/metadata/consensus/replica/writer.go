@@ -45,7 +45,7 @@ func (w *logWriter) needsWrite(durable raftlog.HardState) bool {
 	if !w.isCommitDue {
 		durable.Commit = w.next.HardState.Commit
 	}
-	return len(w.next.Entries) > 0 || w.next.CompactThrough.Index > 0 || w.next.HardState != durable
+	return len(w.next.Entries) > 0 || w.next.CompactThrough.Index > 0 || w.next.History.AppliedIndex > 0 || w.next.HardState != durable
 }
 
 // startWrite starts the next write. If nothing has to be written, it runs the
@@ -63,6 +63,7 @@ func (r *Replica) startWrite() (hasRunCallbacks bool) {
 		runCallbacks(callbacks)
 		return len(callbacks) > 0
 	}
+	update.History = r.state.GetHistory()
 	r.Environment.StartJob(func() error { return log.Save(update) }, func() {
 		w.isBusy, w.lastWriteTicks = false, r.tick-w.startTick
 		runCallbacks(callbacks)

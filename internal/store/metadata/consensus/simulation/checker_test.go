@@ -84,8 +84,38 @@ func (p *process) checkChanges(changes index.Changes) {
 	for _, entry := range changes.Committed {
 		p.checker.checkVersion(entry)
 	}
+	p.checkURLs(changes.Committed)
 	for _, title := range changes.Retired {
 		p.checker.retired[title] = true
+	}
+}
+
+// url is a key in one epoch.
+type url struct {
+	segment.Key
+	epoch segment.Epoch
+}
+
+// checkURLs requires that a process which serves reads gives no URL a second version, in any history.
+func (p *process) checkURLs(entries []model.Entry) {
+	lineage := p.storage.Index.GetState().Epochs.Lineage
+	for _, entry := range entries {
+		for _, epoch := range append(segment.Lineage{0}, lineage...) {
+			if !p.status.CanRead || !lineage.IsInherited(entry.Epochs.First, epoch) {
+				continue
+			}
+			digest, isKnown := p.urlDigests[url{entry.Key, epoch}]
+			checkProperty(!isKnown || digest == entry.Digest, "key %s has two versions in epoch %08x", entry.Key, epoch)
+			p.urlDigests[url{entry.Key, epoch}] = entry.Digest
+		}
+	}
+}
+
+// checkInheritedEntries calls checkURLs with the whole index, once the process serves it in another epoch.
+func (p *process) checkInheritedEntries() {
+	if epoch := p.storage.Index.GetState().Epochs.GetLatest(); p.status.CanRead && (p.checkedEpoch == nil || *p.checkedEpoch != epoch) {
+		p.checkedEpoch = &epoch
+		p.checkURLs(p.listEntries())
 	}
 }
 
@@ -119,6 +149,7 @@ func (sim *cluster) checkFinalState(nodes []*node) {
 				continue
 			}
 			checkProperty(err == nil && entry.Digest == digest, "node %d lost key %s: %v", node.id, key, err)
+			checkProperty(entry.Epochs.First == 0 || sim.restoreCount+sim.coverage["moved disks"] > 0, "an epoch has started without a cause")
 			isHolder := hasHolder(entry, node.id)
 			_, hasShard := node.shards[shardID{key, entry.Placement.Upload}]
 			checkProperty(hasShard || !isHolder, "node %d lacks its shard of %s", node.id, key)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -41,15 +42,17 @@ type cluster struct {
 	// restoreCount identifies the history. No message or receipt outlives a restore, which stops all nodes.
 	restoreCount int
 
-	checker  *checker
-	coverage map[string]int
+	// urlDigests holds what each URL has served. Unlike checker, it outlives a restore.
+	urlDigests map[url]segment.Digest
+	checker    *checker
+	coverage   map[string]int
 }
 
 // simulate runs scenario on nodeCount new nodes, and returns the first violation.
 func simulate(seed uint64, nodeCount int, logger *slog.Logger, scenario func(*cluster)) (sim *cluster, violation error) {
 	sim = &cluster{
 		random: rand.New(rand.NewPCG(seed, 0)), logger: logger, trace: fnv.New64a(),
-		checker: newChecker(), coverage: map[string]int{},
+		checker: newChecker(), coverage: map[string]int{}, urlDigests: map[url]segment.Digest{},
 	}
 	sim.checkpointBytes = pickOne[uint64](sim, 2<<10, 8<<10, 1<<20)
 	defer func() {

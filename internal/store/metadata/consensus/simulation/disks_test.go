@@ -89,12 +89,15 @@ func (i *injector) restoreBackup(skipped *node) {
 			image = newEmptyImage()
 		}
 		n.loadImage(image)
+		n.copyCount++
+		n.isRestoreDeclared = true
 	}
 	i.restoreCount++
 	i.checker, i.members, i.targetMembers, i.lostNodes = i.backup.checker, i.backup.members, i.backup.members, 0
 	i.backup = nil
 	if canSkip && i.members.Contains(skipped.id) && i.canDamage(skipped) {
 		skipped.loadImage(abandoned)
+		skipped.copyCount, skipped.isRestoreDeclared = skipped.copyCount-1, false
 		skipped.isDamaged, skipped.hasAbandonedDisk, i.lostNodes = true, true, model.NewNodeSet(skipped.id)
 		i.schedule(time.Second, i.declareLostNodes)
 	}

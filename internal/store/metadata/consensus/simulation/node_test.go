@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/storage"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -34,7 +35,10 @@ type node struct {
 	hasVoted bool
 	// hasAbandonedDisk means that the other nodes were restored from a backup without this one.
 	hasAbandonedDisk bool
-	diskStallEndTime time.Duration
+	// copyCount is the ID of all files. isRestoreDeclared applies to the next start.
+	copyCount         uint64
+	isRestoreDeclared bool
+	diskStallEndTime  time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
 	ignoredRepliers model.NodeSet
 }
@@ -46,6 +50,8 @@ type process struct {
 	replica      *replica.Replica
 	status       replica.Status
 	checkedIndex uint64
+	// checkedEpoch is the latest one for which checkInheritedEntries has run, or nil.
+	checkedEpoch *segment.Epoch
 	pauseEndTime time.Duration
 	// predatesRestore exempts the process from checks. It was cut off during a restore, and must end on the first contact.
 	predatesRestore bool
@@ -77,8 +83,15 @@ func (n *node) start() {
 		return
 	}
 	logger := n.logger.With("node", n.id)
-	opened, err := storage.Open(storage.Config{ID: n.id, FS: n.disk, Directory: dataDirectory, Logger: logger})
+	opened, err := storage.Open(storage.Config{
+		ID: n.id, FS: n.disk, Directory: dataDirectory, Logger: logger, IsRestored: n.isRestoreDeclared,
+		GetFileID: func(string) (uint64, error) { return n.copyCount, nil },
+	})
+	if errors.Is(err, storage.ErrAbandoned) && n.hasAbandonedDisk {
+		return
+	}
 	requireNoError(err)
+	n.isRestoreDeclared = false
 	p := &process{node: n, storage: opened}
 	p.replica = replica.New(replica.Config{
 		ID: n.id, Peers: n.peers, Storage: opened, Environment: p, Logger: logger,
@@ -167,6 +180,7 @@ func (p *process) execute(call func()) {
 		p.hasAbandonedDisk = false
 		p.checkChanges(index.Changes{Committed: p.listEntries()})
 	}
+	p.checkInheritedEntries()
 	p.isDamaged = p.isDamaged && p.status.IsRecovering
 	p.hasVoted = p.hasVoted || !p.status.IsRecovering
 	if p.status.Leader == p.id {

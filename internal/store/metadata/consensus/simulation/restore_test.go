@@ -60,6 +60,7 @@ func (i *injector) startFromBackup(nodes []*node) {
 	for _, n := range nodes {
 		maps.DeleteFunc(n.peers, func(id model.NodeID, _ string) bool { return !i.backup.members.Contains(id) })
 		n.loadImage(i.backup.images[n.id])
+		n.copyCount, n.isRestoreDeclared = n.copyCount+1, true
 		n.start()
 	}
 }

@@ -4,37 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/dimora/playhead/internal/store/metadata/database"
 )
 
-// ErrAbandoned means that the directory has missed a restore, after which other nodes have continued as the store.
-var ErrAbandoned = errors.New("former members were restored from a backup, and run the store without this node")
+// ErrAbandoned means that a backup of former members and the store that removed them have both run, and this node has lost.
+var ErrAbandoned = errors.New("former members were restored from a backup, and another history runs the store without this node")
 
-func (s *Storage) getAbandonedMarkerPath() string {
-	return s.config.FS.PathJoin(s.config.Directory, "abandoned")
-}
+const abandonedMarkerName = "abandoned"
 
-// MarkAbandoned makes every later Open fail, also while the restored nodes are unreachable. It returns that error.
+// MarkAbandoned makes every later Open fail, also while the other nodes are unreachable. It returns that error.
 func (s *Storage) MarkAbandoned() error {
-	file, err := s.config.FS.Create(s.getAbandonedMarkerPath(), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := s.createMarker(abandonedMarkerName); err != nil {
 		return errors.Join(ErrAbandoned, err)
 	}
-	return errors.Join(s.checkAbandoned(), file.Sync(), file.Close(), database.SyncParent(s.config.FS, s.getAbandonedMarkerPath()))
+	return s.checkAbandoned()
 }
 
 func (s *Storage) checkAbandoned() error {
-	switch _, err := s.config.FS.Stat(s.getAbandonedMarkerPath()); {
+	switch _, err := s.config.FS.Stat(s.getPath(abandonedMarkerName)); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return err
 	default:
-		return fmt.Errorf("%w; to keep this node's newer data, stop and erase the restored nodes and delete %s; "+
-			"to keep the restore, start this node with an empty directory",
-			ErrAbandoned, s.getAbandonedMarkerPath())
+		return fmt.Errorf("%w; to keep this node's data, stop and erase the nodes of the other history and delete %s; "+
+			"to keep the other history, leave this node stopped or start it with an empty directory",
+			ErrAbandoned, s.getPath(abandonedMarkerName))
 	}
 }

@@ -31,6 +31,10 @@ type Config struct {
 	CanDiscardLog bool
 	// IsOnlyNode makes the loss of the log's synced tail count as damage, because no peer can supply that tail.
 	IsOnlyNode bool
+	// IsRestored makes the Origin Restored.
+	IsRestored bool
+	// GetFileID is the function of that name for FS.
+	GetFileID func(path string) (uint64, error)
 }
 
 // Storage is an open directory. The index is never ahead of the log.
@@ -42,6 +46,7 @@ type Storage struct {
 	config                 Config
 	lock                   io.Closer
 	clusterID              atomic.Uint64
+	origin                 atomic.Uint32
 	logDamage, indexDamage atomic.Pointer[error]
 }
 
@@ -57,7 +62,8 @@ func Open(config Config) (*Storage, error) {
 	storage := &Storage{config: config, lock: lock}
 	syncParent := func() error { return database.SyncParent(config.FS, config.Directory) }
 	for _, step := range []func() error{
-		syncParent, storage.checkAbandoned, storage.loadIdentity, storage.openLog, storage.openIndex, storage.alignLog,
+		syncParent, storage.checkAbandoned, storage.loadIdentity, storage.loadOrigin,
+		storage.openLog, storage.openIndex, storage.alignLog,
 	} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, storage.Close())
@@ -131,7 +137,7 @@ func (s *Storage) alignLog() error {
 }
 
 func (s *Storage) saveAlignment() error {
-	update := raftlog.Update{HardState: s.Log.GetMetadata().HardState}
+	update := raftlog.Update{HardState: s.Log.GetMetadata().HardState, History: s.Index.GetState().GetHistory()}
 	update.HardState.IsBlank = update.HardState.IsBlank || s.Log.GetMetadata().Last.Index == 0
 	s.AlignUpdate(&update)
 	return s.Log.Save(update)
