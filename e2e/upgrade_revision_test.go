@@ -2,22 +2,17 @@ package e2e
 
 import (
 	"fmt"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/media/mediatest"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const revisionFixturePath = "testdata/release-97a6821.tar.xz"
@@ -30,7 +25,6 @@ type revisionTitle struct {
 	options       string
 	writeSource   func(t *testing.T, path string)
 	playedIndexes []int
-	wasWrong      bool
 }
 
 var revisionPrefixes = []string{"cold-", "digests-"}
@@ -55,12 +49,12 @@ var revisionTitles = []revisionTitle{
 		require.NoError(t, os.WriteFile(indexedPath, newFullyProbedSplice().Generate(t, "indexed.mkv"), 0o600))
 		runProgram(t, "ffmpeg", "-nostdin", "-v", "error", "-i", indexedPath, "-c", "copy", "-live", "1", path) // It has no cues.
 	}},
-	{name: "silent.mkv", options: fmt.Sprintf(slideInputs, 10) + "-bf 0 -c:a pcm_u8", playedIndexes: []int{100}, wasWrong: true},
-	{name: "silent.ts", options: fmt.Sprintf(slideInputs, 5) + "-c:a mp2 -b:a 8k", playedIndexes: []int{120}, wasWrong: true},
-	{name: "shortened.ts", options: fmt.Sprintf(slideInputs, 20) + "-rc-lookahead 3 -c:a mp2 -b:a 8k", wasWrong: true},
-	{name: "held-frame.mkv", playedIndexes: []int{10}, wasWrong: true, options: "-f lavfi -i testsrc2=s=64x48:r=1:d=200 " +
+	{name: "silent.mkv", options: fmt.Sprintf(slideInputs, 10) + "-bf 0 -c:a pcm_u8", playedIndexes: []int{100}},
+	{name: "silent.ts", options: fmt.Sprintf(slideInputs, 5) + "-c:a mp2 -b:a 8k", playedIndexes: []int{120}},
+	{name: "shortened.ts", options: fmt.Sprintf(slideInputs, 20) + "-rc-lookahead 3 -c:a mp2 -b:a 8k"},
+	{name: "held-frame.mkv", playedIndexes: []int{10}, options: "-f lavfi -i testsrc2=s=64x48:r=1:d=200 " +
 		`-vf select=not(between(n\,6\,190)) -fps_mode vfr -c:v libx264 -x264-params b-adapt=0:scenecut=0`},
-	{name: "lost-cues.mkv", playedIndexes: []int{1, 20}, wasWrong: true,
+	{name: "lost-cues.mkv", playedIndexes: []int{1, 20},
 		options: "-f lavfi -i testsrc2=s=64x48:r=1/4:d=60 -c:v libx264 -x264-params b-adapt=0:scenecut=0 -c:s srt"},
 }
 
@@ -133,18 +127,7 @@ func writeRevisionFixture(t *testing.T, program string) {
 	w.writeArchive(revisionFixturePath)
 }
 
-// isReviewed reports whether the version of title has the manifest of a passed review.
-func isReviewed(t *testing.T, store *storeclient.Client, title *client.Title) bool {
-	entries, err := store.ListEntries(t.Context(), title.ID)
-	for _, entry := range entries {
-		if err == nil && entry.Key == entry.Key.Title.GetReviewKey() && entry.Key.Title.Version.String() == title.Version {
-			return true
-		}
-	}
-	return false
-}
-
-func TestUpgradeFromProbeRevision2ReplacesOnlyWrongOutput(t *testing.T) {
+func TestUpgradeFromProbeRevision2KeepsEveryStoredURL(t *testing.T) {
 	t.Parallel()
 	if *releasedProgram != "" {
 		writeRevisionFixture(t, *releasedProgram)
@@ -152,30 +135,12 @@ func TestUpgradeFromProbeRevision2ReplacesOnlyWrongOutput(t *testing.T) {
 	fixture := extractFixture(t, revisionFixturePath)
 	cluster := startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments("--cold-tier", fixture.getPath("tier"))...)
 	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
-	nodes, err := cluster.ListNodes(launcher.RoleStore)
-	require.NoError(t, err)
-	store, err := storeclient.New(storeclient.Config{Addresses: []string{nodes[0].Address}})
-	require.NoError(t, err)
-	defer store.Close()
-	for index, stored := range fixture.Titles {
-		wasWrong := revisionTitles[index%len(revisionTitles)].wasWrong
-		var title *client.Title
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-			var err error
-			title, err = gateway.GetTitle(t.Context(), stored.ID)
-			require.NoError(attempt, err)
-			require.True(attempt, title.Version != stored.Version || isReviewed(t, store, stored), stored.ID)
-		}, 3*time.Minute, serverPollInterval)
-		if !assert.Equal(t, wasWrong, title.Version != stored.Version, stored.ID) || wasWrong {
-			fixture.Titles[index] = title
-			maps.DeleteFunc(fixture.Digests, func(url, _ string) bool { return strings.Contains(url, stored.Version) })
-		} else {
-			require.Equal(t, stored.Original == nil, title.Original == nil, stored.ID)
-		}
+	for _, stored := range fixture.Titles {
+		requireNewVersion(t, gateway, stored)
 	}
 	fixture.requireSameResponses(t, cluster)
 
-	// The review's manifest has the parameter sets of the full probe.
+	// The new version has the parameter sets of the full probe.
 	title, err := gateway.GetTitle(t.Context(), revisionPrefixes[0]+fullyProbedName)
 	require.NoError(t, err)
 	splice, track, index := newFullyProbedSplice(), title.Renditions[0], fullProbeIndex+1

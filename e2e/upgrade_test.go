@@ -28,8 +28,12 @@ func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
 
 	cluster := startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...)
 	fixture.requireSameResponses(t, cluster)
-	for number := range fixture.Titles {
-		fixture.encodeMissingSegments(t, &client.Client{BaseURL: cluster.Gateways[0]}, number)
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	for number, stored := range fixture.Titles {
+		missingURL := gateway.BaseURL + stored.Renditions[0].FormatSegmentURL(storedSegmentCount)
+		require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, missingURL, nil).Status, missingURL)
+		fixture.Titles[number] = requireNewVersion(t, gateway, stored)
+		fixture.encodeMissingSegments(t, gateway, number)
 	}
 	runProgram(t, playheadPath, "store", "wait", "--data-dir", cluster.DataDirectory)
 	require.Regexp(t, `any 2 of 5 nodes\nAt risk +0`, runProgram(t, playheadPath, "verify", "--data-dir", cluster.DataDirectory))
@@ -37,12 +41,23 @@ func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
 
 	// The second start reads whatever the first has migrated.
 	cluster = startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...)
+	fixture.requireSameVersions(t, cluster)
 	fixture.requireSameResponses(t, cluster)
 	require.NoError(t, cluster.Stop())
 
 	arguments := fixture.getUpArguments("--cold-tier", t.TempDir())
 	moveAllSegments(t, fixture.getPath("data"), arguments...)
-	fixture.requireSameResponses(t, startClusterIn(t, fixture.getPath("data"), arguments...))
+	cluster = startClusterIn(t, fixture.getPath("data"), arguments...)
+	fixture.requireSameVersions(t, cluster)
+	fixture.requireSameResponses(t, cluster)
+}
+
+// requireNewVersion returns the title as the first request after an upgrade gets it.
+func requireNewVersion(t *testing.T, gateway *client.Client, stored *client.Title) *client.Title {
+	title, err := gateway.GetTitle(t.Context(), stored.ID)
+	require.NoError(t, err, stored.ID)
+	require.NotEqual(t, stored.Version, title.Version, stored.ID)
+	return title
 }
 
 func extractFixture(t *testing.T, path string) *releaseFixture {
@@ -54,7 +69,7 @@ func extractFixture(t *testing.T, path string) *releaseFixture {
 	return fixture
 }
 
-func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluster.Cluster) {
+func (f *releaseFixture) requireSameVersions(t *testing.T, cluster *localcluster.Cluster) {
 	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
 	for _, expected := range f.Titles {
 		title, err := gateway.GetTitle(t.Context(), expected.ID)
@@ -62,6 +77,10 @@ func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluste
 		require.Equal(t, expected.Version, title.Version, expected.ID)
 		require.Len(t, title.SubtitleTracks, len(expected.SubtitleTracks), expected.ID)
 	}
+}
+
+func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluster.Cluster) {
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
 	for url, digest := range f.Digests {
 		received, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: url})
 		require.NoError(t, err, url)
@@ -73,8 +92,8 @@ func (f *releaseFixture) requireSameResponses(t *testing.T, cluster *localcluste
 	requireNoEncodes(t, cluster)
 }
 
-// encodeMissingSegments fetches a whole title through the URLs that the release
-// gave out, checks its frames, and adds the new segments to f.Digests.
+// encodeMissingSegments fetches a whole title through the URLs in f.Titles,
+// checks its frames, and adds the new segments to f.Digests.
 func (f *releaseFixture) encodeMissingSegments(t *testing.T, gateway *client.Client, number int) {
 	title, coldCount := f.Titles[number], 0
 	fetchBody := func(url string) []byte {

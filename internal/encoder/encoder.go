@@ -40,8 +40,8 @@ type Probe struct {
 	Manifest *segment.Manifest
 	// IndexPages are published under segment.TrackSourceIndex.
 	IndexPages [][]byte
-	// HasStaleSidecars means that a review has kept stored subtitle tracks, which differ from those of the current sidecars.
-	HasStaleSidecars bool
+	// HasStaleSubtitles means that a Reprober has kept stored subtitle tracks, whose cues can differ from those of a new version.
+	HasStaleSubtitles bool
 	// IsIncomplete means that the probe has met a missing or damaged chunk.
 	IsIncomplete bool
 }
@@ -56,8 +56,6 @@ type Job struct {
 	Title    segment.TitleRef
 	Manifest *segment.Manifest
 	File     source.File
-	// MayHaveEditedSource tells Reviewer.ReviewSegment that no digest links the stored object to the content of File.
-	MayHaveEditedSource bool
 	// LoadIndexPage returns an element of Probe.IndexPages. The result is read-only.
 	LoadIndexPage func(ctx context.Context, page uint32) ([]byte, error)
 	Track         segment.Track

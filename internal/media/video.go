@@ -35,7 +35,7 @@ type Video struct {
 	// HasLaterSize means that the first frames, and so the codec configuration, have another size.
 	HasLaterSize bool `json:",omitempty"`
 	// HasAllSizes means that a full probe has compared the sizes of all keyframes.
-	HasAllSizes bool `json:",omitempty"`
+	HasAllSizes bool `json:",omitempty" output:"-"`
 	// PixelAspectRatio is the width of a stored pixel divided by its height.
 	PixelAspectRatio float64
 	// FollowsAspectChanges means that each decoded frame states its own ratio, which the container does not override.
@@ -65,14 +65,14 @@ type Video struct {
 	HasUnknownKeyframes bool `json:",omitempty"`
 	// InheritedSets holds what the probe has found. Only with HasAllInheritedSets has it read every packet.
 	InheritedSets       inheritance.Table `json:",omitempty"`
-	HasAllInheritedSets bool              `json:",omitempty"`
+	HasAllInheritedSets bool              `json:",omitempty" output:"-"`
 	// AwaitsAudit means that the probe has not searched all keyframes for parameter sets. It stays set after the audit.
-	AwaitsAudit bool `json:",omitempty"`
+	AwaitsAudit bool `json:",omitempty" output:"-"`
 	// HasInBandSets means that the probe has found a parameter set in a packet, so a seek can skip others.
-	HasInBandSets bool `json:",omitempty"`
+	HasInBandSets bool `json:",omitempty" output:"-"`
 	// HasOpenGOPs explains HasInBandSets: muxers repeat the parameter sets of H.264 only before IDR pictures.
 	// It is false if a keyframe that the probe has failed to read can be one.
-	HasOpenGOPs bool `json:",omitempty"`
+	HasOpenGOPs bool `json:",omitempty" output:"-"`
 	// HasSparseEnd means that unindexed, reordered H.264 has few packets within ComputeRecoveryDuration of its end.
 	HasSparseEnd bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.

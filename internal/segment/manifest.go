@@ -9,34 +9,34 @@ import (
 // manifestFormat is the version of the stored manifest encoding.
 const manifestFormat = 1
 
-// Manifest is the result of probing a title version. It is published once,
-// under TrackManifest, and is enough to write every playlist.
+// Manifest is the result of probing a title version. It is published under TrackManifest, and is enough
+// to write every playlist. The tag "output" marks the fields in which two manifests of one version can differ.
 type Manifest struct {
 	// Duration is the media time of the title. No segment is empty.
 	Duration time.Duration `json:"duration_ns"`
 	// Tracks lists the encoded tracks: video renditions, lowest first, then audio, then subtitles.
 	Tracks []TrackInfo `json:"tracks"`
 	// SourceCosts has one element for each segment, or none if the source's keyframes are unknown.
-	SourceCosts SourceCosts `json:"source_costs,omitempty"`
+	SourceCosts SourceCosts `json:"source_costs,omitempty" output:"-"`
 	// SourceBitsPerSecond estimates the average bitrate that H.264 needs for the source. It is zero if unknown.
 	SourceBitsPerSecond int `json:"source_bits_per_second,omitempty"`
 	// Warnings name the parts of the source that have no track, each with its cause. They hold untrusted text.
-	Warnings []string `json:"warnings,omitempty"`
+	Warnings []string `json:"warnings,omitempty" output:"-"`
 	Original Original `json:"original,omitzero"`
 	// Origin is set by the worker, not by the encoder.
-	Origin Origin `json:"origin,omitzero"`
+	Origin Origin `json:"origin,omitzero" output:"-"`
 	// ReviewIndex is the manifest's index in TrackManifest. It is set by the worker.
-	ReviewIndex uint32 `json:"review_index,omitempty"`
+	ReviewIndex uint32 `json:"review_index,omitempty" output:"-"`
 	// PagesHash is set if the index pages were published concurrently with the manifest, and so can be missing.
-	PagesHash uint64 `json:"pages_hash,omitempty"`
+	PagesHash uint64 `json:"pages_hash,omitempty" output:"-"`
 	// PageDigests holds 8 bytes of the hash of each index page, which another probe of the version can have published first.
-	PageDigests []byte `json:"page_digests,omitempty"`
-	// IsProvisional is only read. c36299b set it while workers of 97a6821, which ignored some fields, could use the manifest.
-	IsProvisional bool `json:"is_provisional,omitempty"`
+	PageDigests []byte `json:"page_digests,omitempty" output:"-"`
+	// NeedsIndex means that an earlier release has stored segments under assumptions that only an index pass can check.
+	NeedsIndex bool `json:"needs_index,omitempty" output:"-"`
 	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.
-	RevisionLag int `json:"-"`
+	RevisionLag int `json:"-" output:"-"`
 	// EncoderData is private to the encoder that probed the title.
-	EncoderData json.RawMessage `json:"encoder_data,omitempty"`
+	EncoderData json.RawMessage `json:"encoder_data,omitempty" output:"-"`
 }
 
 // TrackInfo describes one output track.
@@ -107,6 +107,12 @@ func (m *Manifest) GetTimeline(track *TrackInfo) Timeline {
 
 // SegmentCount returns the number of segments in each track on the grid.
 func (m *Manifest) SegmentCount() uint32 { return CountSegments(m.Duration) }
+
+// HasSegments reports whether the title has track, with the segments in indexes.
+func (m *Manifest) HasSegments(track Track, indexes Range) bool {
+	info := m.FindTrack(track)
+	return info != nil && indexes.End <= m.GetTimeline(info).CountSegments()
+}
 
 // FindTrack returns the description of track, or nil if the title lacks it.
 func (m *Manifest) FindTrack(track Track) *TrackInfo {

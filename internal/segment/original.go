@@ -12,7 +12,7 @@ type Original struct {
 	// IsRotated means that players must apply the matrix in the init segment of TrackOriginal.
 	IsRotated bool `json:"is_rotated,omitempty"`
 	// Refusals holds the reason for each copied track that the title lacks.
-	Refusals map[Track]string `json:"refusals,omitempty"`
+	Refusals map[Track]string `json:"refusals,omitempty" output:"-"`
 }
 
 // MaxUnalignedDuration is the longest segment of TrackOriginal that one playlist can offer beside segments on the grid.

@@ -32,20 +32,29 @@ func newRemuxedTitleCache() *otter.Cache[weak.Pointer[segment.Manifest], reader.
 	return otter.Must(&otter.Options[weak.Pointer[segment.Manifest], reader.TitleData]{MaximumSize: maxTitleCount})
 }
 
+func (e *Encoder) loadRemuxedTitle(ctx context.Context, manifest *segment.Manifest) (reader.TitleData, error) {
+	type manifestKey = weak.Pointer[segment.Manifest]
+	return e.remuxedTitles.Get(ctx, weak.Make(manifest), otter.LoaderFunc[manifestKey, reader.TitleData](
+		func(context.Context, manifestKey) (reader.TitleData, error) {
+			return reader.DecodeTitleData(manifest)
+		}))
+}
+
+// markRemuxReads tunes the reads of the source for one copied segment.
+func markRemuxReads(ctx context.Context) context.Context {
+	return source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
+}
+
 // Remux implements encoder.Encoder.
 func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
-	type manifestKey = weak.Pointer[segment.Manifest]
-	data, err := e.remuxedTitles.Get(ctx, weak.Make(job.Manifest), otter.LoaderFunc[manifestKey, reader.TitleData](
-		func(context.Context, manifestKey) (reader.TitleData, error) {
-			return reader.DecodeTitleData(job.Manifest)
-		}))
+	data, err := e.loadRemuxedTitle(ctx, job.Manifest)
 	if err == nil {
 		err = reader.CheckUnreadRanges(ctx, job.File, data.UnreadRanges)
 	}
 	if err != nil {
 		return nil, err
 	}
-	ctx = source.MarkSingleUse(source.PreferFewRequests(source.LimitReadAhead(ctx, 0)))
+	ctx = markRemuxReads(ctx)
 	title := newTitleReader(ctx, job, data, newPublishGate(job, &data), e.logger)
 	built, err := title.remuxSegment(job)
 	if err == nil {

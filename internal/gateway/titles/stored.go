@@ -7,6 +7,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 // storedVersion is a version that has a manifest.
@@ -74,20 +75,18 @@ func (r *Resolver) findSurvivingVersion(ctx context.Context, current segment.Tit
 	return current
 }
 
-// RequireRebuildableVersion is RequireCurrentVersion for a segment that is rebuilt from its digest record. That publishes
-// nothing, so it also accepts the last generation of the current revision in an ended series.
+// RequireRebuildableVersion is RequireCurrentVersion for a segment that is rebuilt from its digest record.
+// That publishes nothing, so it accepts each generation of the current revision that was not purged.
 func (r *Resolver) RequireRebuildableVersion(ctx context.Context, id string, version segment.Version) (segment.TitleRef, error) {
-	current, err := r.RequireCurrentVersion(ctx, id, version)
-	if problem.GetCode(err) != problem.VersionGone || current.Revision == "" {
-		return current, err
-	}
-	for _, series := range r.config.View.ListEndedSeries() {
-		first := segment.NewTitleRef(id, current.Revision, r.config.Profile, series.GetFirstGeneration())
-		if open, err := r.findOpenGeneration(ctx, first); err != nil || open.Version == version {
-			return open, err
+	if current, err := r.FindCurrentVersion(ctx, id); err == nil && current.Revision != "" {
+		stored := segment.TitleVersion{TitleHash: current.TitleHash, Version: version}
+		if manifest, err := r.GetManifest(ctx, id, stored, func() error { return model.ErrNotFound }); err == nil {
+			if title := segment.NewTitleRef(id, current.Revision, r.config.Profile, manifest.Origin.Generation); title.Version == version {
+				return title, nil
+			}
 		}
 	}
-	return current, err
+	return r.RequireCurrentVersion(ctx, id, version)
 }
 
 // listStoredVersions returns the versions of title id, last probed first, or none if it cannot read them all.

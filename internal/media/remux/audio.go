@@ -54,11 +54,18 @@ func (p audioPlan) newStream(source *Source, audio *media.Audio) audioframes.Str
 
 // readFrames returns the frames with the numbers [first, end). It fails with media.ErrNeedsEncode if they would not play.
 func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64) ([]audioframes.Frame, error) {
-	frames, err := p.newStream(source, audio).ReadFrames(first, end-1)
+	stream := p.newStream(source, audio)
+	read, margin := stream.ReadFrames, int64(0)
+	if source.mode == modeVerbatim {
+		read, margin = stream.ReadUncorrected, 1
+	}
+	frames, err := read(first-margin, end-1+margin)
 	frames = slices.DeleteFunc(frames, func(frame audioframes.Frame) bool {
 		return frame.GetNumber(samplesPerFrame) < first || frame.GetNumber(samplesPerFrame) >= end
 	})
-	if count := audioframes.CountDiscontinuities(frames, samplesPerFrame); count > maxDiscontinuityCount {
+	if source.mode != modeChecked {
+		return frames, err
+	} else if count := audioframes.CountDiscontinuities(frames, samplesPerFrame); count > maxDiscontinuityCount {
 		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}
 	return frames, cmp.Or(p.checkChannels(frames), err)

@@ -39,6 +39,10 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 		if len(frames[index]) != 1 {
 			return nil, newRefusal("the packet at %s holds %d frames, expected 1", instant, len(frames[index]))
 		}
+		if data := frames[index][0]; source.mode == modeVerbatim {
+			pictures = append(pictures, picture{data: data, ticks: packet.PTS, isIDR: containsIDR(data)})
+			continue
+		}
 		data, isValid := removePadding(frames[index][0])
 		if isValid && bytes.HasSuffix(frames[index][0], zeroFill) {
 			if isValid, err = source.hasDataAt(packet.Offset + packet.Size); err != nil {
@@ -60,6 +64,8 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 	}
 	if len(pictures) == 0 || !pictures[0].isIDR {
 		return nil, newRefusal("the keyframe at %s is not an IDR frame", convertFromVideoTicks(packets[0].PTS))
+	} else if source.mode != modeChecked {
+		return pictures, nil
 	}
 	return pictures, checkOrientation(source.Description, pictures)
 }

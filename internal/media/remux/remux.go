@@ -34,6 +34,8 @@ type Source struct {
 	IsCached bool
 	// VisitPacket, if set, receives each packet of a video segment. isFirst marks the keyframe at its start.
 	VisitPacket func(packet []byte, offset int64, isFirst bool)
+	// mode is set by RebuildSegment.
+	mode copyMode
 	// packetBuffer, if set, receives the memory of the one call of readFrames.
 	packetBuffer *[]byte
 }

@@ -98,18 +98,18 @@ func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index
 	} else if err != nil {
 		return nil, err
 	}
-	return p.buildSamples(pictures, start, end), nil
+	return p.buildSamples(pictures, start, end, source.mode), nil
 }
 
 // buildSamples returns the samples of a segment from tick start to tick end.
-func (p *videoPlan) buildSamples(pictures []picture, start, end int64) []mp4.FullSample {
+func (p *videoPlan) buildSamples(pictures []picture, start, end int64, mode copyMode) []mp4.FullSample {
 	pictures[0].ticks = start
 	for index := range pictures {
 		pictures[index].ticks = p.convertToSegmentTicks(pictures[index].ticks)
 	}
 	delayTicks := p.convertToSegmentTicks(p.DelayTicks)
 	samples := make([]mp4.FullSample, len(pictures))
-	decodeTimes := computeDecodeTimes(pictures, p.convertToSegmentTicks(end), delayTicks)
+	decodeTimes := computeDecodeTimes(pictures, p.convertToSegmentTicks(end), delayTicks, mode)
 	for index, current := range pictures {
 		current.data = p.applyDisplaySPS(current.data)
 		flags, decodeTime := mp4.NonSyncSampleFlags, decodeTimes[index]
@@ -127,7 +127,7 @@ func (p *videoPlan) buildSamples(pictures []picture, start, end int64) []mp4.Ful
 
 // computeDecodeTimes returns the decode time of each picture, and then end. They are the
 // presentation times in ascending order, moved earlier where a composition offset would be negative.
-func computeDecodeTimes(pictures []picture, end, delayTicks int64) []int64 {
+func computeDecodeTimes(pictures []picture, end, delayTicks int64, mode copyMode) []int64 {
 	times := make([]int64, 0, len(pictures)+1)
 	for _, current := range pictures {
 		times = append(times, current.ticks)
@@ -137,7 +137,7 @@ func computeDecodeTimes(pictures []picture, end, delayTicks int64) []int64 {
 	times = append(times, end)
 	for index, current := range slices.Backward(pictures) {
 		// Without a delay, the picture that is presented last would get one tick, and the buffered range would end early.
-		if delayTicks == 0 && current.ticks == lastTicks && current.ticks > pictures[len(pictures)-1].ticks {
+		if mode != modeVerbatim && delayTicks == 0 && current.ticks == lastTicks && current.ticks > pictures[len(pictures)-1].ticks {
 			times[index] = max(times[index+1]-(end-lastTicks), times[0]+int64(index))
 		}
 		times[index] = max(min(times[index], current.ticks+delayTicks, times[index+1]-1), times[0])

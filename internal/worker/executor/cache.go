@@ -34,6 +34,14 @@ func newManifestCache(limit memory.Limit) *otter.Cache[cacheKey, *segment.Manife
 	})
 }
 
+// newPresenceCache holds whether objects exist. It refreshes an entry in the background.
+func newPresenceCache() *otter.Cache[cacheKey, bool] {
+	const maxCount, refreshInterval = 100_000, 5 * time.Second
+	return otter.Must(&otter.Options[cacheKey, bool]{
+		MaximumSize: maxCount, RefreshCalculator: otter.RefreshWriting[cacheKey, bool](refreshInterval),
+	})
+}
+
 func newIndexPageCache(limit memory.Limit) *otter.Cache[cacheKey, []byte] {
 	return otter.Must(&otter.Options[cacheKey, []byte]{
 		MaximumWeight: uint64(scaleBudget(indexPageCacheBytes, limit)),
@@ -48,12 +56,32 @@ func (e *Executor) loadManifest(
 		return describer.Describe(name)
 	}
 	manifest, err := e.loadManifestAt(ctx, title.Key(segment.TrackManifest, 0), isSealed)
-	for key := title.GetReviewKey(); err == nil && int(key.Index) > manifest.GetProbeRevision(); key.Index-- {
-		if review, err := e.loadManifestAt(ctx, key, isSealed); !errors.Is(err, model.ErrNotFound) {
-			return review, err
-		}
+	if err != nil {
+		return nil, err
+	} else if indexed := e.findIndexedManifest(ctx, title, isSealed); indexed != nil {
+		return indexed, nil
+	} else if !manifest.IsOutdated() || manifest.IsObsolete() {
+		return manifest, nil
 	}
-	return manifest, err
+	upgraded, err := e.loadManifestAt(ctx, title.Key(segment.TrackManifest, segment.ProbeRevision), isSealed)
+	if errors.Is(err, model.ErrNotFound) {
+		return manifest, nil
+	}
+	return upgraded, err
+}
+
+// findIndexedManifest returns nil if the store had none at a recent read. The other manifests give the same output.
+func (e *Executor) findIndexedManifest(ctx context.Context, title segment.TitleVersion, isSealed bool) *segment.Manifest {
+	key := e.newEpochKey(title.Key(segment.TrackManifest, segment.IndexedManifestIndex))
+	load := func(ctx context.Context, key cacheKey) (bool, error) {
+		_, err := e.loadManifestAt(ctx, key.Key, isSealed)
+		return err == nil, nil
+	}
+	if isStored, _ := e.indexedManifests.Get(ctx, key, otter.LoaderFunc[cacheKey, bool](load)); !isStored {
+		return nil
+	}
+	manifest, _ := e.loadManifestAt(ctx, key.Key, isSealed)
+	return manifest
 }
 
 func (e *Executor) loadManifestAt(ctx context.Context, key segment.Key, isSealed bool) (*segment.Manifest, error) {

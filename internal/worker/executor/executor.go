@@ -12,6 +12,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
@@ -96,6 +97,8 @@ type Task struct {
 	usedProbe *atomic.Pointer[usedProbe]
 	// waitForComparison, if set, is the result of provenance.File.StartComparison.
 	waitForComparison func() error
+	// isRebuild means that the store has a digest record of the one segment.
+	isRebuild bool
 	// prefersFewRequests sends each index page of a probe once, to a store node that writes its copies.
 	prefersFewRequests bool
 	// pagesEpoch, if set, is the epoch in which the publish of a probe began. All its objects must commit in that history.
@@ -114,6 +117,9 @@ type Executor struct {
 	guard      *provenance.Guard
 	manifests  *otter.Cache[cacheKey, *segment.Manifest]
 	indexPages *otter.Cache[cacheKey, []byte]
+	// indexedManifests is used by findIndexedManifest.
+	indexedManifests *otter.Cache[cacheKey, bool]
+	upgrades         singleflight.Group
 
 	remuxBudget     *fairshare.Semaphore[string]
 	audits          *auditRegistry
@@ -129,10 +135,11 @@ func New(config Config) *Executor {
 	publishContext, cancel := context.WithCancel(context.Background())
 	return &Executor{
 		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
-		remuxBudget:    fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
-		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
-		digestOffers:   semaphore.NewWeighted(maxDigestOfferCount),
-		publishContext: publishContext, cancelPublishes: cancel, audits: newAuditRegistry(),
+		indexedManifests: newPresenceCache(),
+		remuxBudget:      fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
+		publishQueue:     semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
+		digestOffers:     semaphore.NewWeighted(maxDigestOfferCount),
+		publishContext:   publishContext, cancelPublishes: cancel, audits: newAuditRegistry(),
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),
@@ -184,12 +191,15 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 
 func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encoder.Job, error) {
 	manifest, err := monitorRead(task.monitor, func() (*segment.Manifest, error) {
-		return e.loadTaskManifest(ctx, task, name)
+		if task.isRebuild {
+			return e.loadTaskManifest(ctx, task, name)
+		}
+		return e.loadCurrentManifest(ctx, task, name)
 	})
 	if err != nil {
 		return encoder.Job{}, fmt.Errorf("load the manifest of title %s: %w", task.Title.ID, err)
 	}
-	if track := manifest.FindTrack(task.Track); track == nil || task.Segments.End > manifest.GetTimeline(track).CountSegments() {
+	if !manifest.HasSegments(task.Track, task.Segments) {
 		return encoder.Job{}, fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
 	return encoder.Job{

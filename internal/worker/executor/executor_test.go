@@ -118,24 +118,17 @@ func (destroyedStore) Get(context.Context, segment.Key) (storeclient.Object, err
 	return storeclient.Object{}, model.ErrDestroyed
 }
 
-// recordStore holds the same object at every key.
+// recordStore holds the same object at every key of a media track.
 type recordStore struct {
-	Store
+	baseStore
 	data []byte
 }
 
-func (s recordStore) Get(context.Context, segment.Key) (storeclient.Object, error) {
-	return storeclient.Object{Data: s.data}, nil
-}
-
-func TestDigestRecordOfOtherBytesSupersedesTheVersion(t *testing.T) {
-	executor := New(Config{Store: recordStore{data: segment.EncodeDigestRecord(segment.ComputeDigest([]byte("stored")))}})
-	defer executor.Close()
-	key := testTitle.Key(segment.TrackOriginal, 0)
-	require.NoError(t, executor.checkDigestRecord(t.Context(), key, []byte("stored")))
-	for _, rebuilt := range [][]byte{nil, []byte("other")} {
-		require.ErrorIs(t, executor.checkDigestRecord(t.Context(), key, rebuilt), segment.ErrSuperseded)
+func (s recordStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
+	if key.Track.Kind() == segment.KindMetadata {
+		return storeclient.Object{}, model.ErrNotFound
 	}
+	return storeclient.Object{Data: s.data}, nil
 }
 
 func TestOnlySlowReadsBlockATask(t *testing.T) {

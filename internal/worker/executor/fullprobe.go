@@ -20,14 +20,16 @@ func formatSupersessionCause(failure error) []byte {
 }
 
 // probeFile reads the whole source if an earlier generation of title has asked for that.
-func (e *Executor) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	if prober, isFullProber := e.config.Encoder.(encoder.FullProber); isFullProber {
+func (e *Executor) probeFile(
+	ctx context.Context, prober encoder.Encoder, title segment.TitleRef, file source.File,
+) (encoder.Probe, error) {
+	if fullProber, isFullProber := prober.(encoder.FullProber); isFullProber {
 		// A purge removes the cause. This version is then superseded in the same way.
 		if needsFullProbe, err := e.guard.HasSupersessionCause(ctx, title, []byte(fullProbeCause)); err != nil {
 			return encoder.Probe{}, err
 		} else if needsFullProbe {
-			return prober.ProbeFully(ctx, title, file)
+			return fullProber.ProbeFully(ctx, title, file)
 		}
 	}
-	return e.config.Encoder.Probe(ctx, title, file)
+	return prober.Probe(ctx, title, file)
 }

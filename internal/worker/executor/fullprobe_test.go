@@ -55,7 +55,7 @@ func TestProbeIsSampledOnlyIfNoGenerationAskedForAFullOne(t *testing.T) {
 		executor := New(Config{Profile: testProfile, Store: testCase.store, Encoder: fullProber{}})
 		t.Cleanup(executor.Close)
 		title := segment.NewTitleRef(testTitle.ID, fake.Revision, testProfile, testCase.generation)
-		probe, err := executor.probeFile(t.Context(), title, nil)
+		probe, err := executor.probeFile(t.Context(), executor.config.Encoder, title, nil)
 		require.ErrorIs(t, err, testCase.expectedErr, name)
 		require.Equal(t, testCase.isFull, probe.IndexPages != nil, name)
 	}

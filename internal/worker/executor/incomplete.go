@@ -14,10 +14,12 @@ var errIncompleteProbe = problem.Errorf(problem.IncompleteProbe,
 	"the probe has found a missing or damaged chunk, which another worker must confirm")
 
 // probeUntilDamage is probeFile, but fails with errIncompleteProbe at the first read of a missing or damaged chunk.
-func (e *Executor) probeUntilDamage(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+func (e *Executor) probeUntilDamage(
+	ctx context.Context, prober encoder.Encoder, title segment.TitleRef, file source.File,
+) (encoder.Probe, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	probe, err := e.probeFile(ctx, title, damageDetector{File: file, onDamage: func() { cancel(errIncompleteProbe) }})
+	probe, err := e.probeFile(ctx, prober, title, damageDetector{File: file, onDamage: func() { cancel(errIncompleteProbe) }})
 	if err != nil && errors.Is(context.Cause(ctx), errIncompleteProbe) {
 		err = errIncompleteProbe
 	}

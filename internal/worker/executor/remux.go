@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/encoder"
-	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -21,7 +18,7 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 	index, response := request.GetIndex(), &workerpb.RemuxResponse{}
 	task := Task{
 		Title: request.GetTitle().Decode(), Track: segment.Track(request.GetTrack()),
-		Segments: segment.Range{Start: index, End: index + 1},
+		Segments: segment.Range{Start: index, End: index + 1}, isRebuild: !request.GetShouldPublish(),
 	}
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
@@ -39,9 +36,10 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 			return err
 		}
 		defer e.remuxBudget.Release(task.Title.ID, weight)
-		response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
-		if !request.GetShouldPublish() && (err == nil || errors.Is(err, media.ErrNeedsEncode)) {
-			err = cmp.Or(e.checkRebuild(ctx, job, response.GetData()), err)
+		if task.isRebuild {
+			response.Data, err = e.rebuildSegment(ctx, task, job)
+		} else {
+			response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
 		}
 		if err != nil {
 			return err
@@ -64,20 +62,6 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 	})
 }
 
-// checkRebuild compares a rebuilt segment with its digest record. Unless a review has skipped that
-// record, a difference is a fault of this worker's copy, and the gateway asks another worker.
-func (e *Executor) checkRebuild(ctx context.Context, job encoder.Job, rebuilt []byte) error {
-	err := e.checkDigestRecord(ctx, job.Title.Key(job.Track, job.Segments.Start), rebuilt)
-	if job.Manifest.ReviewIndex > 0 && job.File.Size() > maxFullReviewBytes {
-		return err
-	} else if errors.Is(err, segment.ErrSuperseded) {
-		return problem.Errorf(problem.SourceUnavailable,
-			"segment %d of track %s differs from its committed digest: the worker's copy of the source has changed",
-			job.Segments.Start, job.Track)
-	}
-	return nil // The gateway compares the digest too.
-}
-
 func (e *Executor) buildCopiedSegment(ctx context.Context, job encoder.Job, shouldEncode bool) (built []byte, err error) {
 	if !shouldEncode {
 		return e.config.Encoder.Remux(ctx, job)
@@ -95,9 +79,14 @@ func (e *Executor) Probe(ctx context.Context, title segment.TitleRef) error {
 	if _, err := e.config.Store.Get(ctx, title.Key(segment.TrackManifest, 0)); !errors.Is(err, model.ErrNotFound) {
 		return err
 	}
+	return e.runProbe(ctx, title, 0)
+}
+
+// runProbe publishes the manifest at index of title.
+func (e *Executor) runProbe(ctx context.Context, title segment.TitleRef, index uint32) error {
 	published := make(chan error, 1)
 	err := e.Execute(ctx, Task{
-		Title: title, Track: segment.TrackManifest, Segments: segment.Range{End: 1}, NeedsCompleteProbe: true,
+		Title: title, Track: segment.TrackManifest, Segments: segment.Range{Start: index, End: index + 1}, NeedsCompleteProbe: index == 0,
 		OnEncoded: func(uint32, []byte) {}, OnPublished: func(_ uint32, err error) { published <- err },
 	})
 	if err != nil {

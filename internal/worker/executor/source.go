@@ -33,9 +33,9 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
 	examineSource, index := e.probeSource, task.Segments.Start
 	if index == segment.ProbeRevision {
-		examineSource = e.reviewSource
+		examineSource = e.upgradeSource
 	} else if index > 0 {
-		return fmt.Errorf("the review has probe revision %d, expected %d", index, segment.ProbeRevision)
+		return fmt.Errorf("the probe has index %d, expected 0 or %d", index, segment.ProbeRevision)
 	}
 	if index == 0 && !task.Title.Generation.IsFirst() {
 		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
@@ -51,26 +51,38 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	} else if probe.IsIncomplete && task.NeedsCompleteProbe {
 		return errIncompleteProbe
 	}
-	probe.Manifest.ReviewIndex, probe.Manifest.Origin.EndChunks = index, endChunks
+	probe.Manifest.Origin.EndChunks = endChunks
 	return e.publishProbe(ctx, task, probe)
 }
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
-	return e.probeWithOrigin(ctx, task, name, func(file source.File) (encoder.Probe, error) {
+	probe, err := e.probeWithOrigin(ctx, task, name, e.config.Encoder, e.newProbeFunc(ctx, task))
+	expected, isSubtitleVersion := task.Title.GetSidecarRevision()
+	if err == nil && isSubtitleVersion && probe.Manifest.Origin.SidecarRevision != expected {
+		return probe, problem.Errorf(problem.VersionGone, "the subtitle files of %q have changed", name)
+	}
+	return probe, err
+}
+
+// probeFunc probes file with prober.
+type probeFunc func(prober encoder.Encoder, file source.File) (encoder.Probe, error)
+
+func (e *Executor) newProbeFunc(ctx context.Context, task Task) probeFunc {
+	return func(prober encoder.Encoder, file source.File) (encoder.Probe, error) {
 		if task.NeedsCompleteProbe {
-			return e.probeUntilDamage(ctx, task.Title, file)
+			return e.probeUntilDamage(ctx, prober, task.Title, file)
 		}
-		return e.probeFile(ctx, task.Title, file)
-	})
+		return e.probeFile(ctx, prober, task.Title, file)
+	}
 }
 
 // probeWithOrigin calls probeFile, and sets the origin of its manifest.
 func (e *Executor) probeWithOrigin(
-	ctx context.Context, task Task, name string, probeFile func(source.File) (encoder.Probe, error),
+	ctx context.Context, task Task, name string, prober encoder.Encoder, probeFile probeFunc,
 ) (encoder.Probe, error) {
 	inspector, isInspector := e.config.Catalog.(source.Inspector)
 	if !isInspector {
-		return probeFile(task.getEncoderFile())
+		return probeFile(prober, task.getEncoderFile())
 	}
 	getSidecarRevision := sync.OnceValues(func() (string, error) { return inspector.GetSidecarRevision(ctx, name) })
 	// The sidecars are read after their revision, so that a change between the two is detected later.
@@ -81,14 +93,11 @@ func (e *Executor) probeWithOrigin(
 		return task.file.ReadSidecars(ctx)
 	})}
 	go func() { _, _ = file.waitForSidecars() }()
-	probe, err := probeFile(file)
+	probe, err := probeFile(prober, file)
 	if err != nil {
 		return probe, err
 	}
 	revision, err := getSidecarRevision()
-	if expected, isSubtitleVersion := task.Title.GetSidecarRevision(); err == nil && isSubtitleVersion && revision != expected {
-		return probe, problem.Errorf(problem.VersionGone, "the subtitle files of %q have changed", name)
-	}
 	probe.Manifest.Origin = segment.Origin{
 		Revision: task.Title.Revision, Generation: task.Title.Generation, SidecarRevision: revision, ProbedAt: time.Now(),
 	}

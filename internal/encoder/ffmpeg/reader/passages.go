@@ -24,7 +24,7 @@ type Passage struct {
 	// AudioRanges, if set, omits the end of Ranges, where the same stream has the audio of later passages.
 	AudioRanges container.Passage `json:",omitempty"`
 	// FirstPage is added to the page numbers in Data.
-	FirstPage uint32
+	FirstPage uint32 `output:"-"`
 	Data      TitleData
 }
 

@@ -51,7 +51,7 @@ func (d *TitleData) LimitJob(job encoder.Job) (_ encoder.Job, suffixErr error) {
 // TitleDataFormat is the version of TitleData and of the index pages.
 const TitleDataFormat = 2
 
-// TitleData is stored as Manifest.EncoderData.
+// TitleData is stored as Manifest.EncoderData. Two probes are compared by encoder.CompareFields.
 type TitleData struct {
 	Format      int
 	Description *media.Description
@@ -66,11 +66,11 @@ type TitleData struct {
 	// IsComplete means that the probe has read every readable packet.
 	IsComplete bool `json:",omitempty" output:"-"`
 	// HasAllJumps means that Layout is that of a full probe.
-	HasAllJumps bool `json:",omitempty"`
+	HasAllJumps bool `json:",omitempty" output:"-"`
 	// SampledStreamIDs holds the MPEG streams of which the probe has read a packet, played or not. Earlier releases omit it.
-	SampledStreamIDs []int64 `json:",omitempty"`
+	SampledStreamIDs []int64 `json:",omitempty" output:"-"`
 	// Program is set for a transport stream whose program maps were only sampled.
-	Program *mpeg.Program `json:",omitempty"`
+	Program *mpeg.Program `json:",omitempty" output:"-"`
 	// Passages is set instead of the fields above for a joined source. Description then only lists the tracks.
 	Passages []Passage `json:",omitempty"`
 	// Patches corrects an MP4, AVI or Ogg file for ffmpeg.
@@ -78,11 +78,11 @@ type TitleData struct {
 	// Remux is nil unless the title has copied tracks.
 	Remux *remux.Plan `json:",omitempty"`
 	// SidecarPages holds the page number of each sidecar's cues.
-	SidecarPages []uint32 `json:",omitempty"`
+	SidecarPages []uint32 `json:",omitempty" output:"-"`
 	// DistantCaptions is keyed by stream index. Only a full probe sets it.
 	DistantCaptions map[int]DistantCaptions `json:",omitempty"`
 	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
-	UnreadRanges []source.Range `json:",omitempty"`
+	UnreadRanges []source.Range `json:",omitempty" output:"-"`
 	// Suffix is set if Passages omits such a range.
 	Suffix *UnreadableSuffix `json:",omitempty"`
 }

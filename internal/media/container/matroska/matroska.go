@@ -19,7 +19,7 @@ type Index struct {
 	// DeclaredEnd is container.OutlierRepair.DeclaredEnd.
 	DeclaredEnd int64 `json:",omitempty"`
 	// CuePage holds the times and cluster offsets of keyframes. It is nil if the file has no cues.
-	CuePage *uint32
+	CuePage *uint32 `output:"-"`
 	// HasVFWPresentationTimes means that ffmpeg would take the video's timestamps for decode times.
 	HasVFWPresentationTimes bool `json:",omitempty"`
 	// Tracks is keyed by ffmpeg's stream index.
@@ -35,9 +35,9 @@ type Index struct {
 type Track struct {
 	Number int64
 	// HeaderPage holds the header for the muxer.
-	HeaderPage uint32
+	HeaderPage uint32 `output:"-"`
 	// EndOffset is an offset at or after which the track has no block, or 0 if none is known.
-	EndOffset int64         `json:",omitempty"`
+	EndOffset int64         `json:",omitempty" output:"-"`
 	PCM       *PCMTrack     `json:",omitempty"`
 	Subtitles SubtitleTrack `json:",omitzero"`
 	// IsDisplaced is the result of Index.FindDisplacedAudio.

@@ -22,7 +22,7 @@ const (
 type PCMTrack struct {
 	SampleRate, BytesPerSecond int64
 	// HeaderPage holds a header with the timestamp scale pcmTick.
-	HeaderPage uint32
+	HeaderPage uint32 `output:"-"`
 }
 
 // describePCMTrack returns nil unless audio, whose TrackEntry is entry, is such PCM.

@@ -19,9 +19,9 @@ type Track struct {
 	// Shift converts the PTS in the pages to ffmpeg's.
 	Shift int64
 	// HeaderPage holds the header for the muxer. The sample pages follow it.
-	HeaderPage uint32
+	HeaderPage uint32 `output:"-"`
 	// PageStarts holds the PTS of the keyframe with which each sample page starts.
-	PageStarts []int64
+	PageStarts []int64 `output:"-"`
 	// HasOutlier means that the pages replace a PTS of the source.
 	HasOutlier bool `json:",omitempty"`
 	// PeakSampleBytes is the highest mean size of peakSampleCount samples. It is known only during the probe.

@@ -13,7 +13,7 @@ import (
 type Layout struct {
 	Spans []Span `json:",omitempty"`
 	// Checkpoints is set if some stream must be read in sections.
-	Checkpoints []Checkpoint `json:",omitempty"`
+	Checkpoints []Checkpoint `json:",omitempty" output:"-"`
 }
 
 // maxInterleaveBytes bounds how far from a jump a frame of its other side can lie.

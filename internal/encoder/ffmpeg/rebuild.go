@@ -1,0 +1,20 @@
+package ffmpeg
+
+import (
+	"context"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/media/remux"
+)
+
+// RebuildSegment implements encoder.Rebuilder.
+func (e *Encoder) RebuildSegment(ctx context.Context, job encoder.Job, isStored func([]byte) bool) ([]byte, error) {
+	data, err := e.loadRemuxedTitle(ctx, job.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	title := reader.Open(markRemuxReads(ctx), job, data, e.logger)
+	source := remux.Source{Content: title.Source, Description: data.Description, Index: data.GetIndex(), LoadPage: title.LoadPage}
+	return data.Remux.RebuildSegment(source, job.Manifest, job.Manifest.FindTrack(job.Track), job.Segments.Start, isStored)
+}

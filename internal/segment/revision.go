@@ -1,0 +1,32 @@
+package segment
+
+// A version has its first manifest at index 0 of TrackManifest. A later one has the same output and its own index pages,
+// and the one with the highest index is in effect. Indexes 1 to 3 hold those of the releases up to c36299b.
+const (
+	// ProbeRevision rises by 2 with each release whose probe can yield other output. A version with an earlier
+	// manifest needs an upgrade: a new probe, which either supersedes it or is published at this index.
+	ProbeRevision = 4
+	// IndexedManifestIndex is that of the manifest of an index pass.
+	IndexedManifestIndex = ProbeRevision + 1
+	// firstComparableRevision is the first whose manifests determine the output that was stored under them.
+	firstComparableRevision = 3
+)
+
+// maxPagesPerProbe separates the index pages of the probes of one version.
+const maxPagesPerProbe = 1 << 20
+
+// GetIndexPageKey returns the key of one of the index pages that were published with the manifest of title.
+func (m *Manifest) GetIndexPageKey(title TitleVersion, page uint32) Key {
+	return title.Key(TrackSourceIndex, m.ReviewIndex*maxPagesPerProbe+page)
+}
+
+// IsOutdated reports whether the manifest needs an upgrade before a segment is published under it.
+func (m *Manifest) IsOutdated() bool { return m.RevisionLag > 0 }
+
+// IsObsolete reports whether the version was first probed before firstComparableRevision, so that no upgrade keeps it.
+func (m *Manifest) IsObsolete() bool {
+	return ProbeRevision-m.RevisionLag < firstComparableRevision || 0 < m.ReviewIndex && m.ReviewIndex <= firstComparableRevision
+}
+
+// GetReviewKey returns the key of the manifest that replaces an outdated one.
+func (t TitleVersion) GetReviewKey() Key { return t.Key(TrackManifest, ProbeRevision) }

@@ -1,0 +1,49 @@
+package executor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+// rebuildSegment returns the copied segment of job that has a digest record. That record does not
+// name the manifest under which it was stored, so each one is tried, after job.Manifest.
+func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Job) ([]byte, error) {
+	// Without the record, any result is returned. The gateway compares the digest too.
+	object, _ := e.config.Store.Get(ctx, task.Title.Key(task.Track, task.Segments.Start))
+	digest, isRecord := segment.DecodeDigestRecord(object.Data)
+	isStored := func(rebuilt []byte) bool { return !isRecord || segment.ComputeDigest(rebuilt) == digest }
+	rebuilt, err := e.rebuildFromManifest(ctx, job, isStored)
+	for index, tried := segment.IndexedManifestIndex, job.Manifest.ReviewIndex; rebuilt == nil && err == nil && index >= 0; index-- {
+		manifest, loadErr := e.loadManifestAt(ctx, task.Title.Key(segment.TrackManifest, uint32(index)), task.file.IsEncrypted())
+		if loadErr == nil && manifest.ReviewIndex != tried && manifest.HasSegments(task.Track, task.Segments) {
+			job.Manifest, job.LoadIndexPage = manifest, e.newPageLoader(task, manifest)
+			rebuilt, err = e.rebuildFromManifest(ctx, job, isStored)
+		} else if !errors.Is(loadErr, model.ErrNotFound) {
+			err = loadErr
+		}
+	}
+	if rebuilt != nil || err != nil {
+		return rebuilt, err
+	} else if _, err := e.config.Store.Get(ctx, task.Title.Key(segment.TrackSuperseded, 0)); err == nil {
+		return nil, problem.Errorf(problem.VersionGone, "segment %d of track %s differs from its committed digest, "+
+			"and its version was superseded: get the title again for its new URLs", task.Segments.Start, task.Track)
+	}
+	return nil, problem.Errorf(problem.SourceUnavailable,
+		"segment %d of track %s differs from its committed digest: the worker's copy of the source has changed",
+		task.Segments.Start, task.Track)
+}
+
+// rebuildFromManifest is encoder.Rebuilder.RebuildSegment for any encoder.
+func (e *Executor) rebuildFromManifest(ctx context.Context, job encoder.Job, isStored func([]byte) bool) ([]byte, error) {
+	if rebuilder, isRebuilder := e.config.Encoder.(encoder.Rebuilder); isRebuilder {
+		return rebuilder.RebuildSegment(ctx, job, isStored)
+	} else if built, err := e.config.Encoder.Remux(ctx, job); err != nil || isStored(built) {
+		return built, err
+	}
+	return nil, nil
+}

@@ -1,0 +1,110 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// reprobeTitle returns the result of probeFile, as the later manifest at index of the task's version.
+// It fails with segment.ErrSuperseded unless that gives the output of the stored manifest.
+func (e *Executor) reprobeTitle(ctx context.Context, task Task, name string, index uint32, probeFile probeFunc) (encoder.Probe, error) {
+	stored, err := e.loadTaskManifest(ctx, task, name)
+	if err != nil {
+		return encoder.Probe{}, err
+	}
+	prober := e.config.Encoder
+	if reprober, isReprober := prober.(encoder.Reprober); isReprober {
+		prober = reprober.AdoptSettings(stored)
+	}
+	probe, err := e.probeWithOrigin(ctx, task, name, prober, probeFile)
+	if err != nil {
+		return probe, err
+	} else if stored.IsObsolete() {
+		return probe, fmt.Errorf("%w: its manifest does not determine the output that an earlier release has stored", segment.ErrSuperseded)
+	}
+	if err = e.compareOutput(ctx, task, stored, &probe); errors.Is(err, segment.ErrSuperseded) && probe.IsIncomplete && stored.IsOutdated() {
+		return probe, problem.Errorf(problem.SourceDamaged, "a chunk is missing or damaged, so a new probe cannot confirm "+
+			"the version that an earlier release has stored: restore the chunk, or purge the title")
+	} else if err != nil {
+		return probe, err
+	}
+	// Gateways take the subtitles from another version unless the revision is that of the current sidecars.
+	hasStaleSubtitles := probe.HasStaleSubtitles && probe.Manifest.Origin.SidecarRevision == stored.Origin.SidecarRevision
+	probe.Manifest.ReviewIndex, probe.Manifest.Origin = index, stored.Origin
+	if _, isSubtitleVersion := task.Title.GetSidecarRevision(); hasStaleSubtitles && isSubtitleVersion {
+		return probe, fmt.Errorf("%w: its subtitles can have other cues now", segment.ErrSuperseded)
+	} else if hasStaleSubtitles {
+		probe.Manifest.Origin.SidecarRevision = segment.UnknownSidecarRevision
+	}
+	return probe, nil
+}
+
+func (e *Executor) compareOutput(ctx context.Context, task Task, stored *segment.Manifest, probe *encoder.Probe) error {
+	if reprober, isReprober := e.config.Encoder.(encoder.Reprober); isReprober {
+		job := encoder.Job{Title: task.Title, Manifest: stored, File: task.getEncoderFile(), LoadIndexPage: e.newPageLoader(task, stored)}
+		if err := reprober.CompareOutput(ctx, job, probe); err != nil {
+			return err
+		} else if stored.IsOutdated() {
+			keys, err := e.listStoredKeys(ctx, task.Title)
+			if err != nil {
+				return err
+			} else if err := reprober.InspectOutdatedVersion(ctx, job, keys, probe); err != nil {
+				return err
+			}
+		}
+	}
+	if len(stored.Original.Tracks) == 0 {
+		probe.Manifest.Original.Refusals = stored.Original.Refusals // The new ones would name the adopted settings.
+	}
+	return encoder.CompareFields(stored, probe.Manifest)
+}
+
+func (e *Executor) listStoredKeys(ctx context.Context, title segment.TitleRef) (keys []segment.Key, _ error) {
+	entries, err := e.config.Store.ListEntries(ctx, title.ID)
+	for _, entry := range entries {
+		if entry.Key.Title == title.TitleVersion {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return keys, err
+}
+
+// upgradeSource returns the probe that replaces the outdated manifest of the task's title. If the
+// source cannot be probed, the version stays, because its ready segments may be all that still plays.
+func (e *Executor) upgradeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
+	probe, err := e.reprobeTitle(ctx, task, name, segment.ProbeRevision, e.newProbeFunc(ctx, task))
+	if problem.GetCode(err) == problem.UnsupportedMedia {
+		err = fmt.Errorf("%w: %s", segment.ErrSuperseded, err.Error())
+	}
+	return probe, err
+}
+
+// loadCurrentManifest is loadTaskManifest for a task that publishes segments. If a player
+// has its URLs from an earlier release, no gateway has demanded the upgrade, so the task runs it.
+func (e *Executor) loadCurrentManifest(ctx context.Context, task Task, name string) (*segment.Manifest, error) {
+	manifest, err := e.loadTaskManifest(ctx, task, name)
+	if err != nil || !manifest.IsOutdated() {
+		return manifest, err
+	}
+	var result singleflight.Result
+	select {
+	case result = <-e.upgrades.DoChan(task.Title.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(e.publishContext, publishTimeout)
+		defer cancel()
+		return nil, e.runProbe(ctx, task.Title, segment.ProbeRevision)
+	}):
+	case <-ctx.Done():
+		result.Err = ctx.Err()
+	}
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	return e.loadTaskManifest(ctx, task, name)
+}
