@@ -3,18 +3,14 @@ package e2e
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/media/mediatest"
 )
 
@@ -24,8 +20,6 @@ type formatTitle struct {
 	FrameRate   int
 	SeekFrames  []int
 	AspectRatio float64
-	// MaxSeekError counts frames. Chromium seeks by sample durations, which reordered frames without a delay cannot state.
-	MaxSeekError int
 
 	clip         mediatest.Clip
 	change       mediatest.Change
@@ -63,7 +57,7 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 			clip: mediatest.Clip{X264Parameters: "cabac=0:8x8dct=0:bframes=0:weightp=0"}},
 		{Name: "padded.mp4", change: mediatest.CopyableChanges["padded_slices"]},
 		{Name: "sei-samples.mp4", FrameRate: 25, change: mediatest.CopyableChanges["sei_samples"]},
-		{Name: "one-fps.mp4", FrameRate: 1, MaxSeekError: 1, clip: mediatest.Clip{GOPFrames: 5}},
+		{Name: "one-fps.mp4", FrameRate: 1, clip: mediatest.Clip{GOPFrames: 5, X264Parameters: "bframes=0"}},
 		{Name: "full-range.mkv", clip: mediatest.Clip{Filter: fullRange}, muxerOptions: "-color_range pc", change: openGOP},
 		{Name: "full-range-sps.mp4", clip: mediatest.Clip{Filter: "format=yuvj420p,setparams=colorspace=smpte170m"}},
 		{Name: "matrix-only.mp4", clip: mediatest.Clip{Filter: "setparams=colorspace=smpte170m"}},
@@ -92,19 +86,7 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	encoded, err := json.Marshal(titles)
 	require.NoError(t, err)
 	gatewayURL := startCluster(t, archive.getPath(""), "--identity", archive.identityFile).Gateways[0]
-	var output strings.Builder
-	command := newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded))
-	command.Stdout = io.MultiWriter(t.Output(), &output)
-	command.Stderr = command.Stdout
-	require.NoError(t, command.Run())
-	t.Run("seek_shows_neighbouring_frame", func(t *testing.T) {
-		t.Parallel()
-		var symptom error
-		if line := regexp.MustCompile("BUG seek_shows_neighbouring_frame.*").FindString(output.String()); line != "" {
-			symptom = errors.New(line)
-		}
-		knownbug.Report(t, symptom)
-	})
+	require.NoError(t, newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded)).Run())
 
 	for userAgent, expectedTrack := range map[string]string{
 		"AppleWebKit/537.36 Chrome/156.0 Safari/537.36": "original",

@@ -51,7 +51,11 @@ type Video struct {
 	FieldOrder string `json:",omitempty"`
 	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
 	HasUnorderedTimestamps bool `json:",omitempty"`
-	// SlideDuration is the constant distance of such frames, if that exceeds SourceFrameDuration.
+	// NeedsInferredDTS means that the container stores no DTS for such frames, and ffmpeg's inference of it is exact.
+	NeedsInferredDTS bool `json:",omitempty"`
+	// IntactStart, if set, is the timestamp of the first frame that does not refer to pictures before the start of the source.
+	IntactStart *time.Duration `json:",omitempty"`
+	// SlideDuration is the constant distance of frames with unordered timestamps, if that exceeds SourceFrameDuration.
 	SlideDuration time.Duration `json:",omitempty"`
 	// FlushedFrameDuration, if set, is the distance of the last frames, which no packet flushes, so that they have no timestamp.
 	FlushedFrameDuration time.Duration `json:",omitempty"`
@@ -100,6 +104,8 @@ type Video struct {
 	// MayExceedFrameRate means that the header or the first packets suggest passages above the nominal rate.
 	MayExceedFrameRate bool `json:"-"`
 	ReorderDepth       int  `json:"-"`
+	// StartsWithinRefresh means that the first keyframe of H.264 only starts a periodic intra refresh.
+	StartsWithinRefresh bool `json:"-"`
 	// FrameTimes holds the presentation timestamps that the probe has read.
 	FrameTimes []time.Duration `json:"-"`
 	// MinFrameCount is the number of output frames up to the one that shows the last source frame, or 0.
@@ -149,6 +155,22 @@ func (v *Video) UseDecodeTimes() {
 // GetCountedFrameDuration returns the duration of each frame of video that is timed by counting frames.
 func (v *Video) GetCountedFrameDuration() time.Duration {
 	return cmp.Or(v.SlideDuration, v.SourceFrameDuration)
+}
+
+// EstimateFrameInterval returns the mean distance of FrameTimes, which must ascend, or their median distance if they are samples.
+func (v *Video) EstimateFrameInterval() time.Duration {
+	times := v.FrameTimes
+	if len(times) < 2 {
+		return v.SourceFrameDuration
+	} else if !v.HasSampledTimes {
+		return (times[len(times)-1] - times[0]) / time.Duration(len(times)-1)
+	}
+	intervals := make([]time.Duration, len(times)-1)
+	for index := range intervals {
+		intervals[index] = times[index+1] - times[index]
+	}
+	slices.Sort(intervals)
+	return intervals[len(intervals)/2]
 }
 
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.

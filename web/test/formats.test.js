@@ -13,7 +13,7 @@ const MAX_PLAYED_SECONDS = 25;
 const EXPECTED_COLOR = [0, 160, 0];
 const MAX_COLOR_ERROR = 6;
 
-/** @type {{Name: string, FrameRate: number, SeekFrames: number[], AspectRatio: number, MaxSeekError: number}[]} */
+/** @type {{Name: string, FrameRate: number, SeekFrames: number[], AspectRatio: number}[]} */
 const titles = JSON.parse(process.env.TITLES ?? "");
 
 /**
@@ -63,10 +63,9 @@ function describeVideo(video) {
  */
 async function checkFrame(page, title, number, checksColor) {
   await seekVideo(page, (number + 0.5) / title.FrameRate);
-  const shown = await waitForState(page, `frame ${number} with the aspect ratio ${title.AspectRatio} and the colour ${EXPECTED_COLOR}`, (state) =>
-    state.isReady && Math.abs(state.number - number) <= title.MaxSeekError && Math.abs(state.aspectRatio / title.AspectRatio - 1) < 0.01 &&
+  await waitForState(page, `frame ${number} with the aspect ratio ${title.AspectRatio} and the colour ${EXPECTED_COLOR}`, (state) =>
+    state.isReady && state.number === number && Math.abs(state.aspectRatio / title.AspectRatio - 1) < 0.01 &&
     (!checksColor || isExpectedColor(state.color)));
-  if (shown.number !== number) console.log(`BUG seek_shows_neighbouring_frame: ${title.Name} shows frame ${shown.number}, expected ${number}`);
 }
 
 /** @param {number[]} color */

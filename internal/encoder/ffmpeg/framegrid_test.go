@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -198,6 +199,71 @@ func TestJobThatMeetsAFasterPassagePublishesNothing(t *testing.T) {
 			title.requireFullProbe(t, 50)
 			numbers := title.decodeSegment(t, 50)
 			require.Equal(t, listNumbers(numbers[0], numbers[0]+60), numbers)
+		})
+	}
+}
+
+// ffmpeg gives the packets of a raw stream their decoding times as presentation times.
+func TestRemuxedRawStreamKeepsItsFrames(t *testing.T) {
+	t.Parallel()
+	const options = "-an -c:v libx264 -preset veryfast -sc_threshold 0 -b_strategy 0 -g 40"
+	for name, stream := range map[string][]byte{
+		"B-frames": signal{extension: "h264", options: options}.generateSource(t),
+		"late B-frames": slices.Concat(signal{extension: "h264", options: options + " -t 4.4 -b_strategy 1 -b-bias -90 -g 3"}.generateSource(t),
+			signal{extension: "h264", options: options}.generateSource(t)),
+	} {
+		copied := writeTemporaryFile(t, "film.mp4", generateFile(t, "mp4", "-i %s -c copy", writeTemporaryFile(t, "film.h264", stream)))
+		for _, extension := range []string{"mkv", "ts"} {
+			t.Run(name+" in "+extension, func(t *testing.T) {
+				t.Parallel()
+				title := probeWithOriginal(t, generateFile(t, extension, "-i %s -c copy", copied))
+				require.Equal(t, fmt.Sprint(decodeFrameNumbers(t, stream)),
+					fmt.Sprint(decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1))))
+				require.Nil(t, title.Manifest.FindTrack(segment.TrackOriginal))
+			})
+		}
+	}
+}
+
+func TestSlowVideoWithBFramesHasNoOriginal(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		source      signal
+		hasOriginal bool
+	}{
+		{signal{extension: "mp4", frameRate: 9}, false},
+		{signal{extension: "mkv", videoFilter: "select='not(mod(n,9))'", options: h264Options + "-an"}, false},
+		{signal{extension: "mp4", frameRate: 9, options: mainOptions + "-bf 0"}, true},
+		{signal{extension: "mkv", frameRate: 10}, true},
+	} {
+		manifest := probeWithOriginal(t, test.source.generateSource(t)).Manifest
+		refusal := manifest.Original.Refusals[segment.TrackOriginal]
+		require.Equal(t, test.hasOriginal, manifest.FindTrack(segment.TrackOriginal) != nil, "%+v: %s", test.source, refusal)
+		require.Equal(t, !test.hasOriginal, strings.Contains(refusal, "expected at least 10 fps"), refusal)
+	}
+}
+
+func TestMXFShowsItsDisplayRectangle(t *testing.T) {
+	t.Parallel()
+	const imxOptions = "-aspect 4:3 -flags +ildct+low_delay -top 1"
+	for name, test := range map[string]struct {
+		rate, options                    string
+		height, blankingLineCount, width int
+		// The rendition has 360 lines.
+		expectedWidth int
+	}{
+		"PAL IMX":  {"25", imxOptions, 576, 32, 720, 480},
+		"NTSC IMX": {"30000/1001", imxOptions, 486, 26, 720, 480},
+		// The muxer declares blanking lines here too.
+		"square pixels": {"25", "", 512, 0, 512, 360},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateFile(t, "mxf", "-f lavfi -i color=s=%dx%d:r=%s:d=0.2,format=yuv422p,pad=iw:ih+%d:0:%[4]d:white "+
+				"-c:v mpeg2video -g 1 %s", test.width, test.height, test.rate, test.blankingLineCount, test.options))
+			require.Equal(t, []int{test.expectedWidth, 360}, []int{title.Manifest.Tracks[0].Width, title.Manifest.Tracks[0].Height})
+			pixels := runFFmpeg(t, title.encodeWithInit(t, segment.Track360p, 0), "-i - -pix_fmt gray -f rawvideo -")
+			require.Less(t, slices.Max(pixels), byte(64), "the brightest pixel")
 		})
 	}
 }

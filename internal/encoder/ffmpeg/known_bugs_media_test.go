@@ -46,33 +46,6 @@ func TestMatroskaAudioGapPlaysAroundAMissingChunk(t *testing.T) {
 	expectSymptom(t, reader.IsDamage(err), "segment 125 is refused: %v", err)
 }
 
-// A program stream has one timestamp for each packet, so the times of the other frames in it are not stored.
-func TestProgramStreamDoesNotStoreTheTimesOfSmallFrames(t *testing.T) {
-	t.Parallel()
-	generateSource := func(firstDelayedFrame string) []byte {
-		filter := "setpts='PTS+5*gte(N," + firstDelayedFrame + ")'"
-		return signal{extension: "mpg", options: "-an", videoFilter: filter}.generateSource(t)
-	}
-	data := generateSource("3")
-	require.True(t, bytes.Equal(data, generateSource("6")), "the position of the pause is stored")
-}
-
-func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
-	t.Parallel()
-	isKept := func(number int) bool { return number%50 < 20 || number%7 == 0 }
-	source := signal{extension: "mpg", options: "-c:a mp2", videoFilter: "select='lt(mod(n,50),20)+not(mod(n,7))'"}
-	var wrongCount, expected int
-	for index, number := range decodeFrameNumbers(t, probeTitle(t, source.generateSource(t)).encodeTrack(t, segment.Track360p, 4)) {
-		if isKept(index) {
-			expected = index
-		}
-		if number != expected {
-			wrongCount++
-		}
-	}
-	expectSymptom(t, wrongCount > 5, "%d frames are shown at another time", wrongCount)
-}
-
 func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {
 	t.Parallel()
 	data := generateFile(t, "ts",

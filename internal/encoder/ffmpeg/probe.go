@@ -162,6 +162,8 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 		}
 		if err := p.refineVideo(ctx); err != nil {
 			return nil, err
+		} else if err := p.checkVideoFrames(ctx); err != nil {
+			return nil, err
 		}
 	}
 	tracks, err := listMediaTracks(p.data.Description, p.usesBFrames)

@@ -1,7 +1,9 @@
 package ffmpeg
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,5 +93,37 @@ func TestSeekInLowLatencyIntraRefreshShowsOnlyCompleteFrames(t *testing.T) {
 	title := probeRefreshedBars(t, "flv", "null", "-threads 1 -preset veryfast -tune zerolatency -g 48")
 	for index := range 10 {
 		require.Equal(t, listNumbers(50*index, 50*index+50), title.decodeBars(t, uint32(index)))
+	}
+}
+
+// After some of these recovery points, the decoder outputs frames that refer to pixels before the cut.
+func TestCutWithinAnIntraRefreshHoldsItsFirstCompleteFrame(t *testing.T) {
+	t.Parallel()
+	whole := probeRefreshedBars(t, "mp4", "null", "-threads 1 -preset veryfast -tune zerolatency -g 48").file.data
+	path := writeTemporaryFile(t, "whole.mp4", whole)
+	listChecksums := func(path string) (checksums []string) {
+		for line := range strings.Lines(string(runFFmpeg(t, nil, "-i %s -fps_mode passthrough -f framemd5 -", path))) {
+			if !strings.HasPrefix(line, "#") {
+				checksums = append(checksums, line[strings.LastIndex(line, " "):])
+			}
+		}
+		return checksums
+	}
+	wholeChecksums := listChecksums(path)
+	for _, test := range []struct {
+		extension        string
+		seconds          float64
+		hasCorruptFrames bool
+	}{{"mp4", 7.7, true}, {"mkv", 7.7, true}, {"flv", 7.7, true}, {"mkv", 3.3, false}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			data := generateFile(t, test.extension, "-ss %v -i %s -t 6 -c copy", test.seconds, path)
+			checksums := listChecksums(writeTemporaryFile(t, "cut", data))
+			corruptCount := slices.IndexFunc(checksums, func(checksum string) bool { return slices.Contains(wholeChecksums, checksum) })
+			require.Equal(t, test.hasCorruptFrames, corruptCount > 0, "a sequential decode has %d corrupt frames", corruptCount)
+			title, first := probeTitle(t, data), slices.Index(wholeChecksums, checksums[corruptCount])
+			numbers := slices.Compact(slices.Concat(title.decodeBars(t, 0), title.decodeBars(t, 1), title.decodeBars(t, 2)))
+			require.Equal(t, fmt.Sprint(listNumbers(first, first+len(numbers))), fmt.Sprint(numbers))
+		})
 	}
 }

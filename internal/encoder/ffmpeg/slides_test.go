@@ -2,7 +2,9 @@ package ffmpeg
 
 import (
 	"bytes"
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,6 +64,8 @@ func TestSlowReorderedASFPlaysAsASourceWithoutReordering(t *testing.T) {
 		"MPEG-4 at 1 fps": {mpeg4SlideCodec, "1", pcm}, "MPEG-2 at 1 fps": {mpeg2Codec, "1", pcm},
 		"MPEG-4 at 5 fps with 8 kHz MP3":  {mpeg4SlideCodec, "5", mp3},
 		"H.264 at 5 fps with 8 kHz MP3":   {h264SlideCodec, "5", mp3},
+		"H.264 at 1 fps with late audio":  {h264SlideCodec, "1", pcm + " -af asetpts=PTS+1/TB"},
+		"H.264 at 5 fps with late audio":  {h264SlideCodec, "5", pcm + " -af asetpts=PTS+1/TB"},
 		"MPEG-4 at 1 fps with late audio": {mpeg4SlideCodec, "1", pcm + " -af asetpts=PTS+3/TB"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -89,16 +93,58 @@ func TestSlowReorderedASFPlaysAsASourceWithoutReordering(t *testing.T) {
 
 func TestReorderedASFAtAnOrdinaryRateShowsItsFirstFrameOnce(t *testing.T) {
 	t.Parallel()
-	numbers := probeTitle(t, generateSlides(t, "asf", mpeg4SlideCodec, "1")).decodeSegment(t, 0)
-	expectSymptom(t, numbers[1] == 0, "segment 0 starts with the frames %v, expected [0 1]", numbers[:2])
+	for _, codec := range []string{mpeg4SlideCodec, "mpeg2video -bf 2", h264SlideCodec} {
+		t.Run(codec, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, signal{extension: "asf", options: "-g 50 -c:a pcm_s16le -c:v " + codec}.generateSource(t))
+			require.Equal(t, listNumbers(0, 163), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 1)))
+			require.NoError(t, sweepExpectation{}.checkSamples(decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 2))))
+			require.Empty(t, title.Manifest.Warnings)
+		})
+	}
 }
 
 // These containers have one timestamp for each packet, which is the time of an earlier frame.
 func TestLastReorderedSlideKeepsAnIrregularTime(t *testing.T) {
 	t.Parallel()
 	generateSource := func(lastFrame string) []byte {
-		return generateFile(t, "avi", "-f lavfi -i color=s=64x48:d=20 -vf select='not(mod(n,77))*lt(n,400)+eq(n,%s)' "+
-			"-fps_mode vfr -c:v %s", lastFrame, h264SlideCodec)
+		return generateFile(t, "avi", "-f lavfi -i color=s=%dx2:d=20 -vf select='not(mod(n,77))*lt(n,400)+eq(n,%s)',%s "+
+			"-fps_mode vfr -c:v %s", barCount, lastFrame, numberedFrameFilter, h264SlideCodec)
 	}
-	expectSymptom(t, bytes.Equal(generateSource("420"), generateSource("490")), "two times of the last slide give the same file")
+	data := generateSource("420")
+	require.True(t, bytes.Equal(data, generateSource("490")), "the time of the last slide is stored")
+	title := probeTitle(t, data)
+	for index, number := range decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)) {
+		require.Equal(t, index/77, number, "frame %d", index)
+	}
+	require.Equal(t, []string{"the container does not store the times of the last 2 video frames, which follow at intervals of 3.08s"},
+		title.Manifest.Warnings)
+}
+
+// Beside audio, the muxer stores the first three packets in consecutive chunks.
+func TestFewOrIrregularAVISlidesKeepTheirStoredTimes(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		options string
+		// The last two frames have nominal spacing.
+		sourceFrames, shownFrames []int
+	}{
+		"four slides":               {"", []int{0, 125, 250, 375}, []int{0, 125, 250, 375}},
+		"four slides without audio": {" -an", []int{0, 125, 250, 375}, []int{0, 125, 250, 375}},
+		"irregular slides":          {"", []int{0, 25, 150, 200, 330, 400, 430, 460, 490}, []int{0, 25, 150, 200, 330, 400, 430, 455, 480}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			selection := "0"
+			for _, number := range test.sourceFrames {
+				selection += fmt.Sprintf("+eq(n,%d)", number)
+			}
+			title := probeTitle(t, generateSlides(t, "avi", "libx264 -sc_threshold 0"+test.options, selection))
+			numbers, rate := decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)), title.Manifest.Tracks[0].FrameRate
+			for index, number := range test.sourceFrames {
+				seconds := float64(int64(slices.Index(numbers, number))*rate.Seconds) / float64(rate.Frames)
+				require.InDelta(t, float64(test.shownFrames[index])/25, seconds, 0.02, "time of frame %d", number)
+			}
+		})
+	}
 }

@@ -151,7 +151,10 @@ func listCandidates(video media.Video, times []time.Duration, needsHeadroom bool
 	sampledRates, queuedRates := listRates(video.FrameRate, times, needsHeadroom)
 	buildCandidate := func(rate segment.FrameRate, phase float64, maxDelay int64) media.Video {
 		candidate, frameDuration := video, computeFrameDuration(rate)
-		candidate.FrameRate, candidate.SourceFrameDuration, candidate.MaxDelayFrameCount = rate, frameDuration, maxDelay
+		candidate.FrameRate, candidate.MaxDelayFrameCount = rate, maxDelay
+		if (frameDuration - video.SourceFrameDuration).Abs() > frameDuration/10 {
+			candidate.SourceFrameDuration = frameDuration // An original keeps a nominal rate that is about right.
+		}
 		candidate.SamplingShift = time.Duration((phase - 0.5) * float64(frameDuration)).Round(time.Millisecond)
 		return candidate
 	}

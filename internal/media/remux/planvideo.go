@@ -21,6 +21,8 @@ const (
 	maxVideoShortfall = 100 * time.Millisecond
 	// reorderDelay is the depth of a pyramid of B-frames, in frames.
 	reorderDelay = 2
+	// maxReorderedFrameInterval is that of 10 fps. With longer reordered frames, a seek in Chromium shows a neighbouring one.
+	maxReorderedFrameInterval = time.Second/10 + media.TimestampPrecision
 	// maxDelayTicks is the tolerance of hls.js. It ignores edit lists, and so expects each segment DelayTicks later than it plays.
 	maxDelayTicks = videoTimescale / 5
 )
@@ -133,6 +135,8 @@ func checkPicture(video *media.Video, sps *avc.SPS) error {
 		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
 	case video.HasUnorderedTimestamps:
 		return newRefusal("the container stamps frames in decoding order")
+	case video.ReorderDepth > 0 && video.EstimateFrameInterval() > maxReorderedFrameInterval:
+		return newRefusal("the video has B-frames at %.3g fps, expected at least 10 fps", 1/video.EstimateFrameInterval().Seconds())
 	case video.IsTransposed != (video.IsFlippedHorizontally != video.IsFlippedVertically):
 		return newRefusal("the video is mirrored")
 	case max(video.PixelAspectRatio, 1/video.PixelAspectRatio) > maxPixelAspectRatio:

@@ -8,9 +8,6 @@ import (
 	"github.com/dimora/playhead/internal/media"
 )
 
-// minASFDelay exceeds the decoder delay at ordinary frame rates.
-const minASFDelay = 200 * time.Millisecond
-
 // reorderedMPEGCodecs can have B-frames, whose PTS ffmpeg infers from the DTS that ASF stores.
 var reorderedMPEGCodecs = []string{"mpeg4", "mpeg2video", "mpeg1video"}
 
@@ -28,22 +25,15 @@ func alignASFVideo(description *media.Description) {
 	}
 }
 
-// alignASFAudio subtracts the decoder delay of slow video from audio that starts that much later.
-// ASF has no negative timestamps, so a muxer shifts all streams until the first DTS of the video is 0.
+// alignASFAudio subtracts the decoder delay of the video from the audio too. ASF stores the DTS of the video,
+// which start that much earlier than its presentation times, and those are the times that match the audio.
 func alignASFAudio(description *media.Description) {
-	// maxPrimingSampleCount exceeds the priming of MP3 and AAC encoders, which lasts over maxStartDistance below 12 kHz.
-	const maxStartDistance, maxPrimingSampleCount = 100 * time.Millisecond, 1200
 	video := description.Video
-	if description.Format != formatASF || video == nil || video.DecoderDelay < minASFDelay || video.HasGStreamerOffset() {
+	if description.Format != formatASF || video == nil || video.HasGStreamerOffset() {
 		return
 	}
 	for _, audio := range description.Audio {
-		distance := audio.Start - video.Start - video.DecoderDelay
-		isPriming := distance < 0 && -distance.Seconds()*float64(audio.SampleRate) < maxPrimingSampleCount
-		// The inferred PTS of reorderedMPEGCodecs match the audio wherever it starts, so both streams need the same shift.
-		if distance.Abs() < maxStartDistance || isPriming || slices.Contains(reorderedMPEGCodecs, video.Codec) {
-			audio.Start, audio.DecoderDelay = audio.Start-video.DecoderDelay, video.DecoderDelay
-			audio.FramePhase -= int64(math.Round(audio.DecoderDelay.Seconds()*float64(audio.SampleRate))) % max(audio.FrameStep, 1)
-		}
+		audio.Start, audio.DecoderDelay = audio.Start-video.DecoderDelay, video.DecoderDelay
+		audio.FramePhase -= int64(math.Round(audio.DecoderDelay.Seconds()*float64(audio.SampleRate))) % max(audio.FrameStep, 1)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	// x264NameSearchBytes reaches from the first packet to the SEI message in which x264 names its build.
 	x264NameSearchBytes = 8 << 10
+	// orderCheckPacketCount is the number of packets that are decoded at each position to find unordered timestamps.
+	orderCheckPacketCount = media.HeadPacketCount / 2
 	// Earlier builds of x264 deviate from the standard in direct prediction, and in 4:4:4 and lossless coding.
 	firstConformingX264Build    = 34
 	firstConforming444X264Build = 151
@@ -40,9 +43,12 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 		}
 	}
 	if report.Codec == "h264" {
-		if err := s.findX264Build(report); err != nil {
+		isKeyframe := func(packet entryReport) bool { return strings.HasPrefix(packet.Flags, "K") }
+		keyframe, err := s.readPacketStart(report.packets[max(slices.IndexFunc(report.packets, isKeyframe), 0)])
+		if err := cmp.Or(err, s.findX264Build(report)); err != nil {
 			return err
 		}
+		s.Description.Video.StartsWithinRefresh = gradualRecoveryPoint.Match(keyframe)
 	}
 	if s.mayHideContainerColors() {
 		if err := s.readContainerColors(ctx); err != nil {
@@ -57,7 +63,10 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 	if !mayHaveUnorderedTimestamps(report) || isMPEGVideo && s.Description.IsMPEG() {
 		return nil
 	} else if hasNominalRate(report, s.Description.Video) {
-		return s.checkTimestampOrder(ctx, 0)
+		if err := s.checkTimestampOrder(ctx, 0); err != nil || s.Description.Video.HasUnorderedTimestamps || report.Codec != "h264" {
+			return err
+		}
+		return s.checkLaterTimestampOrder(ctx)
 	} else if duration := measureSlideDuration(report); duration > 0 {
 		return s.checkTimestampOrder(ctx, duration)
 	}
@@ -111,11 +120,17 @@ func (s Scanner) readContainerColors(ctx context.Context) error {
 	return nil
 }
 
-func (s Scanner) findX264Build(report *streamReport) error {
-	data, err := io.ReadAll(io.NewSectionReader(s.Source, report.packets[0].Position, x264NameSearchBytes))
+// readPacketStart returns the bytes in which the SEI messages of packet lie.
+func (s Scanner) readPacketStart(packet entryReport) ([]byte, error) {
+	data, err := io.ReadAll(io.NewSectionReader(s.Source, packet.Position, x264NameSearchBytes))
 	if s.Description.Format == media.FormatMPEGTS {
 		data = mpeg.RemoveTransportHeaders(data)
 	}
+	return data, err
+}
+
+func (s Scanner) findX264Build(report *streamReport) error {
+	data, err := s.readPacketStart(report.packets[0])
 	if match := x264Name.FindSubmatch(data); match != nil {
 		build, _ := strconv.Atoi(string(match[1]))
 		if build < firstConformingX264Build || build < firstConforming444X264Build && strings.Contains(report.Profile, "4:4:4") {
@@ -162,16 +177,52 @@ func (s *streamReport) hasPredictedPackets() bool {
 // stamps each frame with the DTS of the packet that flushes it from the reorder buffer.
 func (s Scanner) checkTimestampOrder(ctx context.Context, slideDuration time.Duration) error {
 	video := s.Description.Video
-	var times []time.Duration
-	return s.scanVideo(ctx, func(frame scanRecord) {
-		presentationTime, hasPresentationTime := frame.getTime("pts_time")
-		decodeTime, hasDecodeTime := frame.getTime("pkt_dts_time")
-		if hasPresentationTime && len(times) > 0 && presentationTime < times[len(times)-1] {
-			if video.HasUnorderedTimestamps, video.SlideDuration = true, slideDuration; hasDecodeTime {
-				video.DecoderDelay = decodeTime - video.Start - time.Duration(len(times))*video.GetCountedFrameDuration()
+	return s.visitUnorderedFrames(ctx, fmt.Sprint("%+#", orderCheckPacketCount), func(frame scanRecord, index int, _ time.Duration) {
+		s.markUnorderedTimestamps()
+		video.SlideDuration = slideDuration
+		if decodeTime, hasDecodeTime := frame.getTime("pkt_dts_time"); hasDecodeTime {
+			video.DecoderDelay = decodeTime - video.Start - time.Duration(index)*video.GetCountedFrameDuration()
+		}
+	})
+}
+
+// checkLaterTimestampOrder is checkTimestampOrder for video that declares reordering, but starts without it.
+func (s Scanner) checkLaterTimestampOrder(ctx context.Context) error {
+	const positionCount = 3
+	video, sampled, fallCount := s.Description.Video, *s.Description.Video, 0
+	sampled.End = sampled.Start + s.Description.DeclaredDuration
+	readIntervals := formatPositions(sampled.ListSampleTimes(positionCount), orderCheckPacketCount)
+	return s.visitUnorderedFrames(ctx, readIntervals, func(frame scanRecord, _ int, fall time.Duration) {
+		// A seek or a damaged timestamp also causes a fall, but a long or a single one.
+		if fall <= container.MaxReorderDistance*video.SourceFrameDuration {
+			fallCount++
+		}
+		if _, hasDecodeTime := frame.getTime("pkt_dts_time"); fallCount > positionCount {
+			if s.markUnorderedTimestamps(); hasDecodeTime {
+				video.UseDecodeTimes()
 			}
 		}
-		times = append(times, presentationTime)
-	}, "-read_intervals", fmt.Sprint("%+#", media.HeadPacketCount/2), "-skip_loop_filter", "all", "-fflags", "+nofillin",
-		"-show_entries", "frame=pts_time,pkt_dts_time")
+	})
+}
+
+func (s Scanner) markUnorderedTimestamps() {
+	video := s.Description.Video
+	video.HasUnorderedTimestamps = true
+	// Without a DTS, ffmpeg counts from 0 after a seek, and prefers that count once a PTS has fallen within a pyramid of B-frames.
+	video.NeedsInferredDTS = s.Description.Format == media.FormatMatroska && video.ReorderDepth > 1
+}
+
+// visitUnorderedFrames decodes readIntervals, and calls visit for each frame whose PTS is lower, by fall, than that of the one before.
+func (s Scanner) visitUnorderedFrames(
+	ctx context.Context, readIntervals string, visit func(frame scanRecord, index int, fall time.Duration),
+) error {
+	var index int
+	var previousTime time.Duration
+	return s.scanVideo(ctx, func(frame scanRecord) {
+		presentationTime, isKnown := frame.getTime("pts_time")
+		if isKnown && index > 0 && presentationTime < previousTime {
+			visit(frame, index, previousTime-presentationTime)
+		}
+		index, previousTime = index+1, presentationTime
+	}, "-read_intervals", readIntervals, "-skip_loop_filter", "all", "-fflags", "+nofillin", "-show_entries", "frame=pts_time,pkt_dts_time")
 }

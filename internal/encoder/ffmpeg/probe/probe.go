@@ -125,7 +125,7 @@ func describeHead(
 	}
 	alignASFVideo(description)
 	alignASFAudio(description)
-	if err := correctCutOgg(source, description); err != nil {
+	if err := cmp.Or(correctCutOgg(source, description), applyDisplayRectangle(source, description)); err != nil {
 		return nil, err
 	}
 	for _, stream := range description.ListMediaStreams() {

@@ -56,7 +56,8 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 			detectUnshiftedSlides(report, video)
 		}
 	} else if format == formatASF && slices.Contains(reorderedMPEGCodecs, video.Codec) {
-		adoptSlideDelay(report, video, min(computeMinSlideDelay(video), minASFDelay))
+		video.UseDecodeTimes()
+		adoptSlideDelay(report, video, 0)
 	}
 	describeOrientation(report, video)
 	return video
@@ -71,26 +72,29 @@ func computeMinSlideDelay(video *media.Video) time.Duration {
 // early by the duration of the first ReorderDepth frames, so that duration occurs twice. A single gap is a late start.
 func adoptSlideDelay(report *streamReport, video *media.Video, minDelay time.Duration) {
 	depth, packets := video.ReorderDepth, report.packets
-	if depth == 0 || len(packets) <= 2*depth || packets[0].DTS == nil || packets[depth].DTS == nil || packets[2*depth].DTS == nil {
+	comparedCount := min(depth, len(packets)-1-depth)
+	if depth == 0 || comparedCount < 0 || slices.ContainsFunc(packets[:depth+comparedCount+1], lacksDecodeTime) {
 		return
 	}
-	ticks, nextTicks := *packets[depth].DTS-*packets[0].DTS, *packets[2*depth].DTS-*packets[depth].DTS
-	if delay := report.convertTimestamp(ticks); max(ticks-nextTicks, nextTicks-ticks) <= 1 && delay >= minDelay {
+	ticks, nextTicks := *packets[comparedCount].DTS-*packets[0].DTS, *packets[depth+comparedCount].DTS-*packets[depth].DTS
+	if delay := report.convertTimestamp(*packets[depth].DTS - *packets[0].DTS); max(ticks-nextTicks, nextTicks-ticks) <= 1 &&
+		delay >= minDelay {
 		video.DecoderDelay, video.FlushedFrameDuration = delay, delay/time.Duration(depth)
 	}
 }
+
+func lacksDecodeTime(packet entryReport) bool { return packet.DTS == nil }
 
 // detectUnshiftedSlides handles slides whose negative DTS the AVI muxer has kept, because it had already written audio.
 // The first ReorderDepth+1 packets then fill consecutive chunks, and each later one has the time of the frame that it flushes.
 func detectUnshiftedSlides(report *streamReport, video *media.Video) {
 	depth, packets := video.ReorderDepth, report.packets
-	if depth == 0 || len(packets) < depth+3 ||
-		slices.ContainsFunc(packets[:depth+3], func(packet entryReport) bool { return packet.DTS == nil }) {
+	if depth == 0 || len(packets) < depth+2 || slices.ContainsFunc(packets[:depth+2], lacksDecodeTime) {
 		return
 	}
-	ticks, nextTicks := *packets[depth+1].DTS-*packets[0].DTS, *packets[depth+2].DTS-*packets[depth+1].DTS
+	ticks, minFrameCount := *packets[depth+1].DTS-*packets[0].DTS, 2*depth+2
 	if distance := report.convertTimestamp(ticks); *packets[depth].DTS-*packets[0].DTS == int64(depth) &&
-		max(ticks-nextTicks, nextTicks-ticks) <= 1 && distance > time.Duration(2*depth+2)*video.SourceFrameDuration {
+		ticks > int64(minFrameCount) && distance > time.Duration(minFrameCount)*video.SourceFrameDuration {
 		video.DecoderDelay, video.FlushedFrameDuration = 0, distance
 	}
 }

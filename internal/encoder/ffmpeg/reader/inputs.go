@@ -114,7 +114,9 @@ func (r *Reader) addDecoderOptions(in input.Input, timeRange media.TimeRange) in
 	var options []string
 	video := r.Data.Description.Video
 	if in.PacketFormat = container.InferPacketFormat(r.Data.Description); video.HasUnorderedTimestamps {
-		options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
+		if !video.NeedsInferredDTS {
+			options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
+		}
 	} else if r.freezesAspectRatio && r.Data.Description.IsMPEG() && in.Command.Source != nil && isBroadcastCodec(video.Codec) {
 		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
 		options = append(options, "-codec_whitelist", "none", "-codec_whitelist:v", video.Codec, "-strict", "1")

@@ -77,6 +77,9 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		offset := (in.TimestampOffset + media.TimestampPrecision/2).Microseconds()
 		filter += fmt.Sprintf(",trim=start_pts=%d:end_pts=%d", video.Start.Microseconds()-offset, video.End.Microseconds()-offset)
 	}
+	if video.IntactStart != nil {
+		filter += fmt.Sprintf(",trim=start_pts=%d", (*video.IntactStart - in.TimestampOffset - media.TimestampPrecision/2).Microseconds())
+	}
 	if video.HasGStreamerOffset() {
 		filter += ",setpts='PTS+lt(PTS,0)*1000*2^32'" // ffmpeg takes the offset for a wraparound of ASF's 32-bit milliseconds.
 	}
