@@ -26,6 +26,8 @@ const (
 	// samplingBias keeps sampling times off the millisecond grid of source timestamps.
 	samplingBias = 7 * time.Microsecond
 	maxRate      = 60
+	// centralPhaseCount is the number of samplingPhases that tolerate more jitter than samples have shown.
+	centralPhaseCount = 3
 )
 
 // samplingPhases are the positions of the sampling time within an output frame, in the order of preference.
@@ -159,8 +161,12 @@ func listCandidates(video media.Video, times []time.Duration, needsHeadroom bool
 		return candidate
 	}
 	candidates := []media.Video{video}
+	phases := samplingPhases
+	if needsHeadroom {
+		phases = phases[:centralPhaseCount]
+	}
 	for _, rate := range sampledRates {
-		for _, phase := range samplingPhases {
+		for _, phase := range phases {
 			candidates = append(candidates, buildCandidate(rate, phase, 0))
 		}
 	}
