@@ -31,11 +31,11 @@ func listTimingWarnings(description *media.Description) []string {
 				video.ReorderDepth, cmp.Or(video.FlushedFrameDuration, video.SourceFrameDuration).Round(time.Millisecond))}
 		}
 	case media.FormatMPEGPS:
-		hasPause := false
+		hasPause := video.UntimedFrameCount > 0 && description.DeclaredDuration > video.End-video.Start+time.Second
 		for index := 1; index < len(video.FrameTimes); index++ {
 			hasPause = hasPause || video.FrameTimes[index]-video.FrameTimes[index-1] > pauseFactor*video.SourceFrameDuration
 		}
-		if hasPause || video.UntimedFrameCount > 0 {
+		if hasPause {
 			return []string{fmt.Sprintf("the container stores one timestamp for each packet, so further video frames in it follow at intervals of %s",
 				video.SourceFrameDuration.Round(time.Millisecond))}
 		}
