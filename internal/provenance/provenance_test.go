@@ -2,7 +2,6 @@ package provenance
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/store/model"
@@ -170,21 +168,6 @@ func TestEditSupersedesExactlyIfAStoredSegmentReadIt(t *testing.T) {
 			require.NoError(t, err, "block %d", editedBlock)
 		}
 	}
-}
-
-func TestEditBeforeAnUpgradeSupersedesSegmentsWithoutDigests(t *testing.T) {
-	worker, _ := newMachines(t)
-	title := worker.getTitle(0)
-	for _, key := range []segment.Key{title.Key(segment.TrackManifest, 0), title.Key(segment.Track360p, 1)} {
-		worker.store.contents[key] = storeclient.Content{}
-	}
-	worker.writeFile(blockBytes+editOffset, 3*blockBytes+editOffset)
-	var symptom error
-	if err := worker.encodeSegment(0, 3); problem.GetCode(err) != problem.VersionGone {
-		require.NoError(t, err)
-		symptom = errors.New("segments 1 and 3 of one version come from different contents")
-	}
-	knownbug.Expect(t, symptom)
 }
 
 func TestChmodCostsOneComparisonForAllNodes(t *testing.T) {

@@ -25,8 +25,8 @@ type Manifest struct {
 	Original Original `json:"original,omitzero"`
 	// Origin is set by the worker, not by the encoder.
 	Origin Origin `json:"origin,omitzero" output:"-"`
-	// ReviewIndex is the manifest's index in TrackManifest. It is set by the worker.
-	ReviewIndex uint32 `json:"review_index,omitempty" output:"-"`
+	// Index is the manifest's index in TrackManifest. It is set by the worker.
+	Index uint32 `json:"review_index,omitempty" output:"-"`
 	// PagesHash is set if the index pages were published concurrently with the manifest, and so can be missing.
 	PagesHash uint64 `json:"pages_hash,omitempty" output:"-"`
 	// PageDigests holds 8 bytes of the hash of each index page, which another probe of the version can have published first.

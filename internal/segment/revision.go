@@ -17,7 +17,7 @@ const maxPagesPerProbe = 1 << 20
 
 // GetIndexPageKey returns the key of one of the index pages that were published with the manifest of title.
 func (m *Manifest) GetIndexPageKey(title TitleVersion, page uint32) Key {
-	return title.Key(TrackSourceIndex, m.ReviewIndex*maxPagesPerProbe+page)
+	return title.Key(TrackSourceIndex, m.Index*maxPagesPerProbe+page)
 }
 
 // IsOutdated reports whether the manifest needs an upgrade before a segment is published under it.
@@ -25,8 +25,5 @@ func (m *Manifest) IsOutdated() bool { return m.RevisionLag > 0 }
 
 // IsObsolete reports whether the version was first probed before firstComparableRevision, so that no upgrade keeps it.
 func (m *Manifest) IsObsolete() bool {
-	return ProbeRevision-m.RevisionLag < firstComparableRevision || 0 < m.ReviewIndex && m.ReviewIndex <= firstComparableRevision
+	return ProbeRevision-m.RevisionLag < firstComparableRevision || 0 < m.Index && m.Index <= firstComparableRevision
 }
-
-// GetReviewKey returns the key of the manifest that replaces an outdated one.
-func (t TitleVersion) GetReviewKey() Key { return t.Key(TrackManifest, ProbeRevision) }

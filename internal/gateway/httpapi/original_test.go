@@ -27,13 +27,14 @@ import (
 // fakeWorkers builds formatSegmentBody in a second.
 type fakeWorkers struct {
 	remuxCount, probeCount atomic.Int64
+	isUnreachable          bool
 	// loseRace, if set, runs instead of a publish.
 	loseRace func()
 }
 
 func (w *fakeWorkers) StartProbe(segment.TitleRef) { w.probeCount.Add(1) }
 
-func (*fakeWorkers) HasReachableWorker() bool { return true }
+func (w *fakeWorkers) HasReachableWorker() bool { return !w.isUnreachable }
 
 func (w *fakeWorkers) Remux(
 	_ context.Context, request *workerpb.RemuxRequest, _ time.Duration,

@@ -140,22 +140,25 @@ func (s *server) describeTrack(title segment.TitleRef, manifest *segment.Manifes
 	return track
 }
 
-// resolveCurrentVersion returns the current version of the call's title, and has it probed or reviewed if necessary.
+// resolveCurrentVersion returns the current version of the call's title, and has it probed or upgraded if necessary.
 func (s *server) resolveCurrentVersion(c *call) (segment.TitleRef, titles.Manifest, error) {
 	title, manifest, err := s.findProbedVersion(c)
-	if err != nil || !manifest.IsOutdated() {
-		return title, manifest, err
+	if err == nil && manifest.IsOutdated() {
+		if err = s.Titles.WaitForUpgrade(c.getContext(), title, manifest, s.newUpgrader()); err == nil {
+			title, manifest, err = s.findProbedVersion(c)
+		}
 	}
-	s.waitForReview(c, title)
-	return s.findProbedVersion(c)
+	if err == nil && manifest.NeedsIndex {
+		s.Titles.DemandIndexPass(title, s.newUpgrader())
+	}
+	return title, manifest, err
 }
 
-func (s *server) waitForReview(c *call, title segment.TitleRef) {
-	s.Titles.WaitForReview(c.getContext(), title, func(key segment.Key) func() {
-		// After an upgrade every title in use needs a review, which must not delay must segments.
-		const lead = 2 * demand.MustHorizon
-		return s.Sessions.StateDemand(viewer.BuildRequestDemand(viewer.Title{TitleRef: title}, key, 0, demand.Soon, lead))
-	})
+func (s *server) newUpgrader() titles.Upgrader {
+	return titles.Upgrader{
+		StateDemand: s.Sessions.StateDemand,
+		HasWorkers:  func() bool { return s.GetSchedulerContext().Err() == nil && s.Workers.HasReachableWorker() },
+	}
 }
 
 func (s *server) findProbedVersion(c *call) (title segment.TitleRef, manifest titles.Manifest, err error) {

@@ -171,9 +171,6 @@ func (v *View) FailFetch(key segment.Key, err error) {
 // GetSeries returns the store's latest series. It is valid once any title is synchronized.
 func (v *View) GetSeries() segment.Series { return v.naming.Load().Series }
 
-// ListEndedSeries returns the store's series before the latest one. The result is read-only.
-func (v *View) ListEndedSeries() []segment.Series { return v.naming.Load().EndedSeries }
-
 // CountTitles returns the number of subscribed title versions.
 func (v *View) CountTitles() int64 { return v.titleCount.Load() }
 

@@ -37,7 +37,7 @@ type Resolver struct {
 	// describer is config.Catalog, or nil if it is not one.
 	describer   source.Describer
 	manifests   *otter.Cache[sourcestate.ObjectKey, Manifest]
-	reviews     *otter.Cache[segment.TitleVersion, reviewAttempt]
+	upgrades    *otter.Cache[segment.Key, upgradeAttempt]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 }
@@ -45,7 +45,7 @@ type Resolver struct {
 // NewResolver returns a resolver. The caller must Close it.
 func NewResolver(config sourcestate.Config) *Resolver {
 	r := &Resolver{
-		config: config, reviews: newReviewCache(),
+		config: config, upgrades: newUpgradeCache(),
 		manifests: otter.Must(&otter.Options[sourcestate.ObjectKey, Manifest]{
 			MaximumWeight: manifestCacheBytes,
 			Weigher:       func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
@@ -132,7 +132,9 @@ func (r *Resolver) GetManifest(
 		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest, Epochs: segment.EpochRange{Last: r.config.View.GetLineage().GetLatest()}}, err
 	}
-	key := sourcestate.ObjectKey{Key: version.GetReviewKey(), ResetCount: r.config.View.GetResetCount()}
+	key := sourcestate.ObjectKey{
+		Key: version.Key(segment.TrackManifest, segment.IndexedManifestIndex), ResetCount: r.config.View.GetResetCount(),
+	}
 	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
 		key.Index--
 	}

@@ -58,11 +58,11 @@ func (e *Executor) newPageKey(title segment.TitleVersion, manifest *segment.Mani
 }
 
 // publishProbe publishes the manifest of a first probe together with its pages, so that a viewer waits
-// for one commit. That of a review follows its pages, because they cannot be rebuilt from the source alone.
+// for one commit. A later one follows its pages, because they cannot be rebuilt from the source alone.
 func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Probe) error {
 	task.prefersFewRequests = source.PrefersFewRequests(ctx)
 	manifest := probe.Manifest
-	if manifest.ReviewIndex == 0 {
+	if manifest.Index == 0 {
 		manifest.PagesHash = hashPages(probe.IndexPages)
 	}
 	for _, page := range probe.IndexPages {
@@ -73,16 +73,16 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 		return err
 	}
 	size := len(encodedManifest) + e.cachePages(task, manifest, probe.IndexPages)
-	return e.enqueuePublish(ctx, task, manifest.ReviewIndex, size, func(ctx context.Context) error {
+	return e.enqueuePublish(ctx, task, manifest.Index, size, func(ctx context.Context) error {
 		return e.repeatAfterRestore(func(epoch uint64) error {
 			task := task
 			task.pagesEpoch = &epoch
 			var pages errgroup.Group
 			pages.Go(func() error { return e.publishPages(ctx, task, manifest, probe.IndexPages) })
-			if manifest.ReviewIndex > 0 && pages.Wait() != nil {
+			if manifest.Index > 0 && pages.Wait() != nil {
 				return pages.Wait()
 			}
-			return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, manifest.ReviewIndex, encodedManifest), pages.Wait())
+			return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, manifest.Index, encodedManifest), pages.Wait())
 		})
 	})
 }

@@ -18,9 +18,9 @@ func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Jo
 	digest, isRecord := segment.DecodeDigestRecord(object.Data)
 	isStored := func(rebuilt []byte) bool { return !isRecord || segment.ComputeDigest(rebuilt) == digest }
 	rebuilt, err := e.rebuildFromManifest(ctx, job, isStored)
-	for index, tried := segment.IndexedManifestIndex, job.Manifest.ReviewIndex; rebuilt == nil && err == nil && index >= 0; index-- {
+	for index, tried := segment.IndexedManifestIndex, job.Manifest.Index; rebuilt == nil && err == nil && index >= 0; index-- {
 		manifest, loadErr := e.loadManifestAt(ctx, task.Title.Key(segment.TrackManifest, uint32(index)), task.file.IsEncrypted())
-		if loadErr == nil && manifest.ReviewIndex != tried && manifest.HasSegments(task.Track, task.Segments) {
+		if loadErr == nil && manifest.Index != tried && manifest.HasSegments(task.Track, task.Segments) {
 			job.Manifest, job.LoadIndexPage = manifest, e.newPageLoader(task, manifest)
 			rebuilt, err = e.rebuildFromManifest(ctx, job, isStored)
 		} else if !errors.Is(loadErr, model.ErrNotFound) {

@@ -37,7 +37,7 @@ func (e *Executor) reprobeTitle(ctx context.Context, task Task, name string, ind
 	}
 	// Gateways take the subtitles from another version unless the revision is that of the current sidecars.
 	hasStaleSubtitles := probe.HasStaleSubtitles && probe.Manifest.Origin.SidecarRevision == stored.Origin.SidecarRevision
-	probe.Manifest.ReviewIndex, probe.Manifest.Origin = index, stored.Origin
+	probe.Manifest.Index, probe.Manifest.Origin = index, stored.Origin
 	if _, isSubtitleVersion := task.Title.GetSidecarRevision(); hasStaleSubtitles && isSubtitleVersion {
 		return probe, fmt.Errorf("%w: its subtitles can have other cues now", segment.ErrSuperseded)
 	} else if hasStaleSubtitles {

@@ -28,7 +28,7 @@ func (s *restorableStore) ListEntries(context.Context, string) (entries []model.
 
 // storeManifest stores manifest at index, as a release with probeRevision did, together with one index page.
 func (s *restorableStore) storeManifest(t *testing.T, manifest segment.Manifest, index, probeRevision uint32) {
-	manifest.ReviewIndex = index
+	manifest.Index = index
 	encoded, err := json.Marshal(struct {
 		segment.Manifest
 		Format   int    `json:"format"`

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,8 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
+var upgradeKey = film.Key(segment.TrackManifest, segment.ProbeRevision)
+
 // publishOutdatedManifest replaces the manifest of film by one without a probe revision.
 func (h *harness) publishOutdatedManifest() {
 	encoded, err := json.Marshal(map[string]any{
@@ -25,16 +28,16 @@ func (h *harness) publishOutdatedManifest() {
 	h.publishSegment(0)
 }
 
-func TestReviewReplacesAnOutdatedManifest(t *testing.T) {
+func TestUpgradeReplacesAnOutdatedManifest(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.publishOutdatedManifest()
 		require.Equal(h, "init", h.sendGet(formatTrackURL(film, "init.mp4")).Body.String())
 		waitForResponse := h.startHeldGet(filmURL)
-		require.Equal(h, []demand.Window{newWindow(demand.Soon, segment.ProbeRevision, segment.ProbeRevision+1)},
+		require.Equal(h, []demand.Window{newWindow(demand.Must, segment.ProbeRevision, segment.ProbeRevision+1)},
 			h.requireOneDemand().Windows)
 		encoded, err := segment.EncodeManifest(filmManifest)
 		require.NoError(h, err)
-		h.store.publishObject(film.GetReviewKey(), encoded, false)
+		h.store.publishObject(upgradeKey, encoded, false)
 		title := decodeResponse[client.Title](h, waitForResponse())
 		require.Equal(h, film.Version.String(), title.Version)
 		require.Len(h, title.Renditions, 2)
@@ -42,21 +45,34 @@ func TestReviewReplacesAnOutdatedManifest(t *testing.T) {
 	})
 }
 
-func TestReviewThatFindsADefectGivesANewVersion(t *testing.T) {
+func TestUpgradeWithOtherOutputGivesANewVersion(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.publishOutdatedManifest()
 		nextGeneration := segment.NewTitleRef(filmID, film.Revision, profile, 1)
 		h.publishManifest(nextGeneration, filmManifest, false)
 		waitForResponse := h.startHeldGet(filmURL)
-		h.View.FailFetch(film.GetReviewKey(), segment.ErrSuperseded)
+		h.View.FailFetch(upgradeKey, segment.ErrSuperseded)
 		synctest.Wait()
 		h.store.publishObject(film.Key(segment.TrackSuperseded, 0), nil, false)
 		require.Equal(h, nextGeneration.Version.String(), decodeResponse[client.Title](h, waitForResponse()).Version)
 	})
 }
 
-func TestUnansweredReviewDelaysPlaybackOnce(t *testing.T) {
+func TestObsoleteVersionIsNotOfferedWhileAWorkerCanReplaceIt(t *testing.T) {
 	runTest(t, func(h *harness) {
+		h.publishOutdatedManifest()
+		startedAt := time.Now()
+		for range 3 {
+			require.Equal(h, http.StatusServiceUnavailable, h.sendGet(filmURL).Code)
+		}
+		require.Equal(h, film.Version.String(), decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+		require.Equal(h, 30*time.Second, time.Since(startedAt))
+	})
+}
+
+func TestUpgradeWithoutAWorkerDelaysPlaybackOnce(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.workers.isUnreachable = true
 		h.publishOutdatedManifest()
 		for _, expectedDelay := range []time.Duration{2 * time.Second, 0, 0} {
 			startedAt := time.Now()
@@ -66,6 +82,24 @@ func TestUnansweredReviewDelaysPlaybackOnce(t *testing.T) {
 			require.Equal(h, []segment.Track{segment.TrackManifest}, h.requireOneDemand().Tracks)
 			time.Sleep(40 * time.Second)
 		}
+	})
+}
+
+func TestVersionWithAnUnfinishedAuditPlaysWhileItsIndexPassIsDemanded(t *testing.T) {
+	runTest(t, func(h *harness) {
+		upgraded := *filmManifest
+		upgraded.NeedsIndex = true
+		encoded, err := segment.EncodeManifest(&upgraded)
+		require.NoError(h, err)
+		h.store.publishObject(upgradeKey, encoded, false)
+		for range 2 {
+			require.Equal(h, film.Version.String(), decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+		}
+		synctest.Wait()
+		require.Equal(h, []segment.Track{segment.TrackIndexRecord}, h.requireOneDemand().Tracks)
+		h.store.publishObject(film.Key(segment.TrackIndexRecord, 0), nil, false)
+		synctest.Wait()
+		require.Empty(h, h.schedulers.listDemands())
 	})
 }
 
