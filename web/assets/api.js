@@ -1,3 +1,6 @@
+/** The root of the gateway that served this module, which can have a proxy's path prefix. */
+export const GATEWAY_URL = new URL("..", import.meta.url).href;
+
 /** An error response of a gateway. `code` is the member of its problem document, or "" if a proxy answered. */
 export class ProblemError extends Error {
   /**
@@ -10,6 +13,16 @@ export class ProblemError extends Error {
     this.code = problem.code ?? "";
     this.isWaiting = Boolean(problem.waiting);
   }
+}
+
+/**
+ * Returns the URL of an API path below the root of a gateway.
+ * @param {string} path It starts with "/v1/". A title's `playlist_url` has a proxy's prefix before that, if the proxy has stated it.
+ * @param {string} [gatewayUrl]
+ */
+export function resolveApiUrl(path, gatewayUrl = GATEWAY_URL) {
+  const url = new URL(gatewayUrl);
+  return new URL(url.pathname.replace(/\/$/, "") + path.replace(/^[^?]*(?=\/v1\/titles\/[^/]+\/[^/]+\.m3u8)/, ""), url);
 }
 
 /**

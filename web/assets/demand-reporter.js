@@ -1,5 +1,5 @@
 /** @import {DemandResult, TrackSelection} from "./types.js" */
-import { sendRequest } from "./api.js";
+import { resolveApiUrl, sendRequest } from "./api.js";
 
 const RESTATE_INTERVAL_MS = 2000;
 const MIN_RATE = 0.25;
@@ -15,7 +15,7 @@ const MAX_GAP_SECONDS = 0.25;
  * @typedef {object} DemandReporterOptions
  * @property {string} titleId
  * @property {() => TrackSelection | undefined} getTracks Returns the tracks that the player loads, or undefined until it has chosen.
- * @property {string} [gatewayUrl] Defaults to the origin of the page.
+ * @property {string} [gatewayUrl] The gateway's root, with a proxy's path prefix. Defaults to the origin of the page.
  * @property {string} [token] A playback token for the title.
  * @property {number} [startBufferSeconds] The playback time to buffer after a seek before playback continues. 0 disables the hold.
  * @property {(isHeld: boolean) => void} [onHoldChange]
@@ -178,6 +178,6 @@ export class DemandReporter {
 
   /** @param {string} path */
   #resolveUrl(path) {
-    return new URL(path, this.#options.gatewayUrl ?? location.href);
+    return resolveApiUrl(path, this.#options.gatewayUrl ?? location.origin);
   }
 }

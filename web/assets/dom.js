@@ -32,5 +32,5 @@ export function setTexts(textById) {
 
 /** Returns a link to the player. @param {import("./types.js").TitleSummary} title */
 export function createTitleLink({ id, name }) {
-  return Object.assign(createElement("a", "", name), { href: `/?${new URLSearchParams({ title: id })}`, title: name });
+  return Object.assign(createElement("a", "", name), { href: `./?${new URLSearchParams({ title: id })}`, title: name });
 }

@@ -82,7 +82,7 @@ function showPage(query, cursor, { directories, titles, next_cursor: nextCursor 
 /** @param {string} directory */
 function createDirectoryLink(directory) {
   const link = createElement("a", "directory", splitPath(directory)[1] || "All titles");
-  return Object.assign(link, { href: `/?${new URLSearchParams({ directory })}` });
+  return Object.assign(link, { href: `./?${new URLSearchParams({ directory })}` });
 }
 
 /**

@@ -1,5 +1,5 @@
 // What both pages share: requests that carry a token, and the display of errors.
-import { isTransientStatus, ProblemError, sendRequest } from "./api.js";
+import { isTransientStatus, ProblemError, resolveApiUrl, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
 import { getToken, reloadWithToken, replaceRefusedToken } from "./tokens.js";
 
@@ -26,7 +26,8 @@ const HEADING_BY_CODE = {
  */
 export async function fetchDocument(path, { signal, token = getToken(null) }) {
   try {
-    return (await sendRequest(path, { token, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) })).json();
+    const timeoutSignal = AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
+    return (await sendRequest(resolveApiUrl(path), { token, signal: timeoutSignal })).json();
   } catch (error) {
     if (token && isAuthorizationError(error)) replaceRefusedToken(token, /** @type {ProblemError} */ (error).status === 401);
     throw error;

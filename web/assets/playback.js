@@ -1,5 +1,5 @@
 /** @import {DemandResult, PlaybackEngine, Timeline, Title, TrackSelection} from "./types.js" */
-import { ProblemError } from "./api.js";
+import { GATEWAY_URL, ProblemError } from "./api.js";
 import { buildBookmarkUrl, loadBookmark, saveBookmark } from "./bookmark.js";
 import { DemandReporter } from "./demand-reporter.js";
 import { createButton, createElement, getElement, setTexts } from "./dom.js";
@@ -72,7 +72,7 @@ export class Playback {
     this.#requestOptions = { token, signal };
     this.#bookmark = loadBookmark(titleId);
     this.#reporter = new DemandReporter(video, {
-      titleId, token, getTracks: () => this.#engine?.getTracks(),
+      titleId, token, gatewayUrl: GATEWAY_URL, getTracks: () => this.#engine?.getTracks(),
       onResult: (result) => this.#applyDemandResult(result),
       onError: () => this.#resumeAfterWait(),
       onHoldChange: (isHeld) => video.classList.toggle("held", isHeld),
