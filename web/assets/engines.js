@@ -58,8 +58,10 @@ function createNativeEngine(video, { title, playlistUrl, onError }) {
 function createHlsEngine(HlsPlayer, video, options) {
   const { title, start, playlistUrl, onTrackChange } = options;
   const { Events } = HlsPlayer;
+  /** @type {Hls} */
   const hls = new HlsPlayer({
-    ...createHlsConfig(HlsPlayer), startPosition: start.position, preserveManualLevelOnError: true,
+    ...createHlsConfig(HlsPlayer, (request) => dropDamagedTrack(hls, request, options)),
+    startPosition: start.position, preserveManualLevelOnError: true,
     audioPreference: findPreference(title.audio_tracks, start.audio),
     subtitlePreference: findPreference(title.subtitle_tracks, start.subtitles),
   });
@@ -145,26 +147,35 @@ function findPreference(tracks, name) {
 }
 
 /**
+ * Makes hls leave the track of request if that is damaged and the title plays without it, and reports whether it did.
+ * @param {Hls} hls
+ * @param {XMLHttpRequest} request
+ * @param {PlaybackOptions} options
+ */
+function dropDamagedTrack(hls, request, { onSubtitleError }) {
+  const track = request.status === STATUS_UNPROCESSABLE ? parseTrackName(request.responseURL) : undefined;
+  if (track === "original" && hls.levels.length > 1) {
+    // Packets that cannot be copied can still be encoded.
+    hls.loadLevel = -1;
+    hls.removeLevel(findLevel(hls, "original"));
+    return true;
+  }
+  if (!track?.startsWith("subtitles-")) return false;
+  hls.subtitleTrack = -1;
+  onSubtitleError(readProblem(request));
+  return true;
+}
+
+/**
  * Stops at the first failed request. hls.js would try every other rendition, and then give up for good.
  * @param {Hls} hls
  * @param {ErrorData} data
  * @param {PlaybackOptions} options
  */
-function handleHlsError(hls, data, { onError, onSubtitleError }) {
-  const damagedTrack = data.response?.code === STATUS_UNPROCESSABLE ? parseTrackName(data.response.url) : undefined;
-  if (damagedTrack === "original" && hls.levels.length > 1) {
-    // Packets that cannot be copied can still be encoded.
-    hls.loadLevel = -1;
-    hls.removeLevel(findLevel(hls, "original"));
-    hls.startLoad(hls.media?.currentTime, true);
-  } else if (damagedTrack?.startsWith("subtitles-")) {
-    hls.subtitleTrack = -1;
-    hls.startLoad(hls.media?.currentTime, true);
-    onSubtitleError(findCause(data));
-  } else if (data.fatal || isFailedRequest(data)) {
-    hls.stopLoad();
-    onError(findCause(data));
-  }
+function handleHlsError(hls, data, { onError }) {
+  if (!data.fatal && !isFailedRequest(data)) return;
+  hls.stopLoad();
+  onError(findCause(data));
 }
 
 /** @param {ErrorData} data */
@@ -179,10 +190,14 @@ function findCause(data) {
   const { response, networkDetails, error } = data;
   if (!isFailedRequest(data)) return new Error(error.message);
   if (!response?.code) return new TypeError("the connection failed or timed out");
+  return readProblem(/** @type {XMLHttpRequest} */ (networkDetails));
+}
+
+/** @param {XMLHttpRequest} request */
+function readProblem({ status, response }) {
   try {
-    const body = /** @type {XMLHttpRequest} */ (networkDetails).response;
-    return new ProblemError(response.code, JSON.parse(typeof body === "string" ? body : new TextDecoder().decode(body)));
+    return new ProblemError(status, JSON.parse(typeof response === "string" ? response : new TextDecoder().decode(response)));
   } catch {
-    return new ProblemError(response.code, {});
+    return new ProblemError(status, {});
   }
 }

@@ -9,9 +9,11 @@ const MIN_SUBTITLE_RETRY_DELAY_MS = 1000;
 /**
  * Returns the hls.js settings for segments that are encoded on demand. journal/web-player.md has the measurements.
  * @param {typeof Hls} hlsClass
+ * @param {(request: XMLHttpRequest) => boolean} [dropTrack] Gets a failed request for a segment, and returns true if it has
+ *   made hls.js leave that track. hls.js then sees an abort. An error would stop all tracks, and one that is being parsed never resumes.
  * @returns {Partial<HlsConfig>}
  */
-export function createHlsConfig(hlsClass) {
+export function createHlsConfig(hlsClass, dropTrack) {
   /**
    * Starts the clock of a download at its response headers. A gateway sends them when the encode has ended.
    * hls.js would count that wait as transfer time and switch to a lower rendition, which is another cold encode.
@@ -21,7 +23,11 @@ export function createHlsConfig(hlsClass) {
     load(...parameters) {
       const [context, config, callbacks] = parameters;
       const isSubtitleSegment = /** @type {FragmentLoaderContext} */ (context).frag.type === "subtitle";
-      super.load(context, config, isSubtitleSegment ? this.#interceptTransientErrors(callbacks) : callbacks);
+      const { onError, ...others } = isSubtitleSegment ? this.#interceptTransientErrors(callbacks) : callbacks;
+      super.load(context, config, {
+        ...others,
+        onError: (...details) => (dropTrack?.(/** @type {XMLHttpRequest} */ (details[2])) ? this.abort() : onError(...details)),
+      });
       const { loading } = this.stats;
       Object.defineProperty(loading, "start", { get: () => loading.first || performance.now(), set() {} });
     }
@@ -47,8 +53,25 @@ export function createHlsConfig(hlsClass) {
       loader.loadInternal();
     }
   }
-  /** Caps the level at the original, whatever the size of the element: it needs no encode, and no rendition is better. */
-  class OriginalCapController extends /** @type {typeof CapLevelController} */ (hlsClass.DefaultConfig.capLevelController) {
+  return {
+    capLevelController: createCapController(hlsClass),
+    fLoader: /** @type {FragmentLoaderConstructor} */ (/** @type {unknown} */ (TransferTimeLoader)),
+    // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
+    testBandwidth: false,
+    startLevel: -1,
+    abrEwmaDefaultEstimate: 20_000_000,
+    capLevelToPlayerSize: true,
+    // Requests stay within the soon window.
+    maxMaxBufferLength: 30,
+  };
+}
+
+/**
+ * Caps the level at the original, whatever the size of the element: it needs no encode, and no rendition is better.
+ * @param {typeof Hls} hlsClass
+ */
+function createCapController(hlsClass) {
+  return class OriginalCapController extends /** @type {typeof CapLevelController} */ (hlsClass.DefaultConfig.capLevelController) {
     #player;
 
     /** @param {Hls} player */
@@ -67,16 +90,5 @@ export function createHlsConfig(hlsClass) {
       const level = findLevel(this.#player, "original");
       return level < 0 ? super.getMaxLevel(highestLevel) : level;
     }
-  }
-  return {
-    capLevelController: OriginalCapController,
-    fLoader: /** @type {FragmentLoaderConstructor} */ (/** @type {unknown} */ (TransferTimeLoader)),
-    // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
-    testBandwidth: false,
-    startLevel: -1,
-    abrEwmaDefaultEstimate: 20_000_000,
-    capLevelToPlayerSize: true,
-    // Requests stay within the soon window.
-    maxMaxBufferLength: 30,
   };
 }

@@ -1,6 +1,8 @@
 // Runs against nested lectures and film.mkv, which has 2 minutes, two audio tracks labelled "Stereo", and subtitles.
 /** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
 import { describe, test } from "node:test";
 import { parseTime } from "../assets/bookmark.js";
 import { checkLayout, createPage, getStartPosition, seekVideo, waitForPosition, waitForText, waitForVideo } from "./browser.js";
@@ -15,6 +17,27 @@ const COURSE = "Physics 201 - Classical Mechanics";
 async function waitForTexts(page, selector, expected) {
   await page.waitForFunction(([query, text]) =>
     [...document.querySelectorAll(query)].map((element) => element.firstChild?.textContent).join("|") === text, [selector, expected.join("|")]);
+}
+
+/**
+ * Serves the gateway below /video, and lists the requests for other paths.
+ * @param {import("node:test").TestContext} testContext
+ * @param {boolean} isStated Whether the gateway gets X-Forwarded-Prefix.
+ */
+async function startPrefixProxy(testContext, isStated) {
+  /** @type {string[]} */
+  const strayPaths = [];
+  const server = createServer((incoming, outgoing) => {
+    const { method, url = "" } = incoming;
+    if (!url.startsWith("/video/")) return strayPaths.push(url) && outgoing.writeHead(404).end();
+    const headers = { ...incoming.headers, ...(isStated && { "x-forwarded-prefix": "/video" }) };
+    const forwarded = request(process.env.GATEWAY_URL + url.slice("/video".length), { method, headers }, (response) =>
+      response.pipe(outgoing.writeHead(response.statusCode ?? 502, response.headers)));
+    return incoming.pipe(forwarded.on("error", () => outgoing.destroy()));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  testContext.after(() => server.close().closeAllConnections());
+  return { origin: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`, strayPaths };
 }
 
 describe("a viewer", { concurrency: 2 }, () => {
@@ -86,6 +109,38 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
       "Auto (" + video.videoHeight + "p),English (Stereo),Off"`);
   });
 
+  test("requests no video again when the subtitles are damaged", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route(/subtitles-0\/\d+\./, (route) => route.fulfill({ status: 422, json: { detail: "damaged" } }));
+    let requestCount = 0;
+    await page.route(/original\/init\.mp4/, async (route) => {
+      requestCount++;
+      await waitForText(page, "#subtitle-error", "damaged");
+      await route.continue();
+    });
+    await page.goto("/?title=film.mkv&subtitles=subtitles-0");
+    await waitForPosition(page, 2.5);
+    assert.equal(requestCount, 1);
+  });
+
+  for (const isStated of [true, false]) {
+    test(`plays behind a proxy's path prefix, which is ${isStated ? "" : "not "}stated`, async (testContext) => {
+      const page = await createPage(testContext);
+      const { origin, strayPaths } = await startPrefixProxy(testContext, isStated);
+      await page.goto(`${origin}/video/`);
+      await Promise.all([
+        page.waitForResponse((response) => response.url().endsWith("/demand") && response.ok()),
+        page.getByRole("link", { name: "film.mkv" }).click(),
+      ]);
+      await waitForPosition(page, 0);
+      assert.equal(new URL(page.url()).pathname, "/video/");
+      await Promise.all([page.waitForResponse(`${origin}/video/v1/status`), page.getByRole("link", { name: "Cluster" }).click()]);
+      assert.deepEqual(strayPaths, []);
+    });
+  }
+});
+
+describe("a viewer at the keyboard", { concurrency: 2 }, () => {
   test("controls the video with keys after choosing a title and clicking the timeline", async (testContext) => {
     const page = await createPage(testContext);
     await page.goto("/");
