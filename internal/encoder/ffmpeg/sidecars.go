@@ -46,7 +46,9 @@ func (p *titleProbe) listSidecarTracks(ctx context.Context, file source.File) (t
 			return nil, err
 		}
 		p.data.SidecarPages = append(p.data.SidecarPages, p.pages.AddPages(page))
-		tracks = append(tracks, segment.TrackInfo{Language: tags.Language, Label: tags.Label, Roles: tags.Roles, IsDefault: tags.IsDefault})
+		tracks = append(tracks, segment.TrackInfo{
+			Language: tags.Language, Label: tags.Label, Roles: tags.Roles, IsDefault: tags.IsDefault,
+		})
 	}
 	return tracks, nil
 }
@@ -75,7 +77,8 @@ func (p *titleProbe) alignCues(fileName string, cues []subtitles.Cue, readTimeco
 		if err != nil {
 			return err
 		}
-		if isPlausible := timecode >= minTimecodeOffset || timecode > 0 && first >= offset+duration; isPlausible && timecode < cues[0].End {
+		isPlausible := timecode >= minTimecodeOffset || timecode > 0 && first >= offset+duration
+		if isPlausible && timecode < cues[0].End {
 			if countLateCues(timecode) < countLateCues(offset) {
 				offset = timecode
 			} else if countLateCues(offset) == 0 {

@@ -25,8 +25,8 @@ const (
 
 // failure records the failed attempts at one segment.
 type failure struct {
-	// hadIncompleteProbe means that a later success proves no fault of a worker: that probe can lack the same chunk.
-	hadIncompleteProbe bool
+	// incompleteProbers holds the workers whose probe has lacked a chunk. A later success proves no fault of theirs.
+	incompleteProbers []*worker
 
 	err          error
 	failedAt     time.Duration
@@ -89,6 +89,10 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	failed.workers = nil
+	if problem.GetCode(err) == problem.IncompleteProbe {
+		err = problem.Errorf(problem.SourceUnavailable, "the other workers cannot read the source: %s", err.Error())
+		failed.err = err
+	}
 	isReview := held.Track == segment.TrackManifest && index > 0
 	isPostponed := isReview && problem.GetCode(err) == problem.Busy // Viewers get the stored version meanwhile.
 	if problem.GetCode(err) == problem.SourceDamaged {

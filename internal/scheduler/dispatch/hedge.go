@@ -149,19 +149,16 @@ func (t *leaseTable) addHedge(added *lease) {
 	t.statistics.HedgeCount++
 }
 
-// selectHedgeTarget returns the worker for a hedge of held, or nil. A worker whose probe was incomplete would publish
-// its next one, so it is the last choice.
+// selectHedgeTarget returns the worker for a hedge of held, or nil. The only worker whose probe was incomplete
+// would fail again.
 func (t *leaseTable) selectHedgeTarget(held *lease, pending *pendingSegment) *worker {
 	target := t.pool.findTargetExcept(held.holder)
 	if target == nil {
 		return nil
 	}
 	target = t.pool.selectReadingTarget(target, pending)
-	if failed := pending.failure; failed != nil && failed.hadIncompleteProbe && slices.Contains(failed.workers, target) {
-		other := t.pool.findTargetExcept(held.holder, target)
-		if failed.awaitsProbe(t.now, held.holder) || other != nil && !other.mayLackSource() && other.hasMustSlot() {
-			return other
-		}
+	if failed := pending.failure; failed != nil && slices.Equal(failed.incompleteProbers, []*worker{target}) {
+		return t.pool.findTargetExcept(held.holder, target)
 	}
 	return target
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// otherWorkerTimeout is the wait for another worker's slot, after which any worker may repeat a failed attempt.
 	otherWorkerTimeout = 2 * time.Second
-	// slowProbeTimeout is the wait for another worker's running probe, after which an incomplete one may be repeated and published.
-	slowProbeTimeout = 10 * time.Second
 	// confirmingWorkerCount is the number of workers that must fail before a permanent error reaches viewers.
 	confirmingWorkerCount = 2
 )
@@ -33,7 +31,9 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy {
 		return false
 	}
-	failed.hadIncompleteProbe = failed.hadIncompleteProbe || problem.GetCode(failed.err) == problem.IncompleteProbe
+	if problem.GetCode(failed.err) == problem.IncompleteProbe && !slices.Contains(failed.incompleteProbers, held.holder) {
+		failed.incompleteProbers = append(failed.incompleteProbers, held.holder)
+	}
 	// A worker that fails again, while the others are busy, confirms nothing.
 	if !slices.Contains(failed.workers, held.holder) {
 		failed.workers = append(failed.workers, held.holder)
@@ -48,13 +48,11 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 }
 
 // needsCompleteProbe reports whether another worker must confirm an unreadable chunk that holder finds.
+// No timeout ends that: a slow or stalled worker says nothing about the chunk.
 func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
-	return first.track.ensurePending(first.index).failure == nil && t.pool.findTargetExcept(holder) != nil
-}
-
-// awaitsProbe reports whether only one worker has found a chunk unreadable, and the probe on prober may still read it.
-func (f *failure) awaitsProbe(now time.Duration, prober *worker) bool {
-	return f != nil && f.hadIncompleteProbe && len(f.workers) == 1 && prober.sourceStall == "" && now < f.failedAt+slowProbeTimeout
+	failed := first.track.ensurePending(first.index).failure
+	isConfirmed := failed != nil && slices.ContainsFunc(failed.incompleteProbers, func(prober *worker) bool { return prober != holder })
+	return !isConfirmed && t.pool.findTargetExcept(holder) != nil
 }
 
 // findTargetExcept returns the best other worker that takes claims, or nil.
@@ -95,7 +93,7 @@ func (t *leaseTable) pushRetries() {
 // provesWorkerFault reports whether another worker's success shows that the failed ones are at fault.
 // A run reads ahead, so the damage that it has met can lie in a later segment.
 func (r retry) provesWorkerFault() bool {
-	return !r.failure.hadIncompleteProbe && (!isTitleFault(r.failure.err) || r.failed.Segments.Len() == 1)
+	return r.failure.incompleteProbers == nil && (!isTitleFault(r.failure.err) || r.failed.Segments.Len() == 1)
 }
 
 // isSharedOutage reports whether the source was recently unavailable to the worker of the retry too.

@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
@@ -130,28 +128,6 @@ func TestAnIncompleteHedgeOfAProbeNeedsASecondWorker(t *testing.T) {
 	require.Empty(t, h.failures)
 }
 
-func TestAHungProbeDoesNotBlockAnIncompleteHedge(t *testing.T) {
-	h := failIncompleteHedge(t)
-	claims := h.advanceTime(3*time.Second, func() []claim.Claim {
-		report := claim.Report{Slots: claim.Slots{0}}
-		if h.now >= 5*time.Second { // The delay of objectstore.MonitoredStore.
-			report.SourceStall = "no answer"
-		}
-		return append(h.sendReport(1, report), h.reportSlots(2, claim.IdleSlack)...)
-	})
-	require.False(t, claims[0].NeedsCompleteProbe)
-}
-
-func TestAProbeThatHangsWithoutAReportBlocksAnIncompleteHedgeForTenSeconds(t *testing.T) {
-	h := failIncompleteHedge(t)
-	require.False(t, h.advanceTime(10*time.Second, h.reportSlowProbe)[0].NeedsCompleteProbe)
-}
-
-func TestAnIncompleteHedgeDoesNotOvertakeASlowProbe(t *testing.T) {
-	h := failIncompleteHedge(t)
-	require.Empty(t, h.advanceTime(9*time.Second, h.reportSlowProbe))
-}
-
 func TestAnIncompleteProbeDoesNotHedgeItsSlowRetry(t *testing.T) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	h.reportSlots(2, claim.IdleSlack)
@@ -177,12 +153,44 @@ func TestAThirdWorkerReplacesAnIncompleteHedge(t *testing.T) {
 }
 
 func TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe(t *testing.T) {
-	h := failIncompleteHedge(t)
-	var symptom error
-	if claims := h.advanceTime(20*time.Second, h.reportSlowProbe); len(claims) > 0 && !claims[0].NeedsCompleteProbe {
-		symptom = errors.New("the only worker that has found a missing chunk may publish its probe")
+	for _, sourceStall := range []string{"", "no answer"} {
+		t.Run(sourceStall, func(t *testing.T) {
+			h, report := failIncompleteHedge(t), claim.Report{Slots: claim.Slots{0}, SourceStall: sourceStall}
+			claims := h.advanceTime(20*time.Second, func() []claim.Claim {
+				return append(h.sendReport(1, report), h.reportSlots(2, claim.IdleSlack)...)
+			})
+			require.False(t, slices.ContainsFunc(claims, func(held claim.Claim) bool { return !held.NeedsCompleteProbe }))
+		})
 	}
-	knownbug.Expect(t, symptom)
+}
+
+func TestAnIncompleteProbeWaitsForTheSlotOfASecondWorker(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	otherSlack := -time.Minute
+	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, otherSlack)...) }
+	reportSlots()
+	held := h.demandProbe()[0]
+	for range 4 {
+		require.True(t, held.NeedsCompleteProbe)
+		require.Empty(t, h.failIncompleteProbe(held))
+		held = h.advanceTime(2500*time.Millisecond, reportSlots)[0]
+	}
+	h.failIncompleteProbe(held)
+	otherSlack = claim.IdleSlack
+	held = h.advanceTime(time.Second, reportSlots)[0]
+	require.EqualValues(t, 2, h.holders[held.ID])
+	require.False(t, held.NeedsCompleteProbe)
+	require.Empty(t, h.failures)
+}
+
+func TestAnotherErrorDoesNotConfirmAnIncompleteProbe(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportSlots(1, claim.IdleSlack)
+	h.reportSlots(2, -time.Minute)
+	first := h.demandProbe()[0]
+	h.reportSlots(2, claim.IdleSlack)
+	failure := claim.Outcome{Kind: claim.Failed, Err: problem.Errorf(problem.SourceUnavailable, "connection reset")}
+	require.True(t, h.reportOutcome(first, failure)[0].NeedsCompleteProbe)
 }
 
 // failIncompleteHedge returns a harness in which worker 1 has probed for 3 s, and the hedge on worker 2 has just lacked a chunk.
