@@ -52,7 +52,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
 	failed := first.track.ensurePending(first.index).failure
 	isConfirmed := failed != nil && slices.ContainsFunc(failed.incompleteProbers, func(prober *worker) bool { return prober != holder })
-	return !isConfirmed && t.pool.findTargetExcept(holder) != nil
+	return !isConfirmed && len(t.pool.workers) > 1
 }
 
 // findTargetExcept returns the best other worker that takes claims, or nil.

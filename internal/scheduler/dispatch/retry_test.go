@@ -164,23 +164,19 @@ func TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe(t *testing.T) {
 	}
 }
 
-func TestAnIncompleteProbeWaitsForTheSlotOfASecondWorker(t *testing.T) {
+func TestAnIncompleteProbeWaitsForAWorkerThatTakesNoClaims(t *testing.T) {
 	h := newSchedulerHarness(t, dispatch.Config{})
-	otherSlack := -time.Minute
-	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, otherSlack)...) }
+	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2)...) }
 	reportSlots()
-	held := h.demandProbe()[0]
-	for range 4 {
-		require.True(t, held.NeedsCompleteProbe)
-		require.Empty(t, h.failIncompleteProbe(held))
-		held = h.advanceTime(2500*time.Millisecond, reportSlots)[0]
+	claims := h.demandProbe()
+	for range 3 {
+		require.True(t, claims[0].NeedsCompleteProbe)
+		claims = append(h.failIncompleteProbe(claims[0]), h.advanceTime(time.Second, reportSlots)...)
 	}
-	h.failIncompleteProbe(held)
-	otherSlack = claim.IdleSlack
-	held = h.advanceTime(time.Second, reportSlots)[0]
-	require.EqualValues(t, 2, h.holders[held.ID])
-	require.False(t, held.NeedsCompleteProbe)
-	require.Empty(t, h.failures)
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(h.failures[0]))
+	claims = h.advanceTime(5*time.Second, func() []claim.Claim { return append(h.reportSlots(1), h.reportSlots(2, claim.IdleSlack)...) })
+	require.EqualValues(t, 2, h.holders[claims[0].ID])
+	require.False(t, claims[0].NeedsCompleteProbe)
 }
 
 func TestAnotherErrorDoesNotConfirmAnIncompleteProbe(t *testing.T) {
