@@ -27,8 +27,8 @@ type Rebuilder interface {
 	RebuildSegment(ctx context.Context, job Job, isStored func([]byte) bool) ([]byte, error)
 }
 
-// CompareFields fails with segment.ErrSuperseded unless stored and probed, which were decoded from JSON, are equal.
-// It ignores only the struct fields with the tag `output:"-"`, which must have no effect on any segment.
+// CompareFields fails with segment.ErrSuperseded unless stored and probed are equal. It ignores only the struct
+// fields that JSON omits, and those with the tag `output:"-"`, which must have no effect on any segment.
 func CompareFields[Value any](stored, probed Value) error {
 	if path, isFound := findDifference(reflect.ValueOf(stored), reflect.ValueOf(probed)); isFound {
 		// The values can be confidential.
@@ -47,7 +47,7 @@ func findDifference(a, b reflect.Value) (path string, isFound bool) {
 		return findDifference(a.Elem(), b.Elem())
 	case reflect.Struct:
 		for index := range a.NumField() {
-			if field := a.Type().Field(index); field.Tag.Get("output") != "-" {
+			if field := a.Type().Field(index); field.Tag.Get("output") != "-" && field.Tag.Get("json") != "-" {
 				if path, isFound := findDifference(a.Field(index), b.Field(index)); isFound {
 					return "." + field.Name + path, true
 				}

@@ -10,8 +10,9 @@ import (
 
 func TestEveryFieldIsOutputUnlessItsTagSaysOtherwise(t *testing.T) {
 	type track struct {
-		Gains []float64
-		Page  int `output:"-"`
+		Gains  []float64
+		Page   int    `output:"-"`
+		OnRead func() `json:"-"`
 	}
 	type probe struct {
 		Video  *track
