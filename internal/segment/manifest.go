@@ -31,6 +31,8 @@ type Manifest struct {
 	PagesHash uint64 `json:"pages_hash,omitempty" output:"-"`
 	// PageDigests holds 8 bytes of the hash of each index page, which another probe of the version can have published first.
 	PageDigests []byte `json:"page_digests,omitempty" output:"-"`
+	// PageBundles holds, for each index page, the index of its compressed bundle. Up to c36299b, each page was an object.
+	PageBundles []uint32 `json:"page_bundles,omitempty" output:"-"`
 	// NeedsIndex means that an earlier release has stored segments under assumptions that only an index pass can check.
 	NeedsIndex bool `json:"needs_index,omitempty" output:"-"`
 	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.

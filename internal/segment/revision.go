@@ -15,8 +15,14 @@ const (
 // maxPagesPerProbe separates the index pages of the probes of one version.
 const maxPagesPerProbe = 1 << 20
 
-// GetIndexPageKey returns the key of one of the index pages that were published with the manifest of title.
+// FirstBundleIndex is the lowest element of Manifest.PageBundles.
+const FirstBundleIndex = 1 << 31
+
+// GetIndexPageKey returns the key of the object that holds one of the index pages of the manifest of title.
 func (m *Manifest) GetIndexPageKey(title TitleVersion, page uint32) Key {
+	if int(page) < len(m.PageBundles) {
+		return title.Key(TrackSourceIndex, m.PageBundles[page])
+	}
 	return title.Key(TrackSourceIndex, m.Index*maxPagesPerProbe+page)
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// pagePublishLimit is the number of index pages of one probe published at a time.
+	// pagePublishLimit is the number of bundles of one probe published at a time.
 	pagePublishLimit = 128
 	// A page that is not ready within pageTimeout of its first read is rebuilt, because its publisher may have failed.
 	pageTimeout                          = 700 * time.Millisecond
@@ -68,6 +68,7 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 	for _, page := range probe.IndexPages {
 		manifest.PageDigests = binary.BigEndian.AppendUint64(manifest.PageDigests, xxhash.Sum64(page))
 	}
+	objects := packPages(task.Title.TitleVersion, manifest, probe.IndexPages)
 	encodedManifest, err := segment.EncodeManifest(manifest)
 	if err != nil {
 		return err
@@ -78,7 +79,7 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 			task := task
 			task.pagesEpoch = &epoch
 			var pages errgroup.Group
-			pages.Go(func() error { return e.publishPages(ctx, task, manifest, probe.IndexPages) })
+			pages.Go(func() error { return e.publishPages(ctx, task, objects) })
 			if manifest.Index > 0 && pages.Wait() != nil {
 				return pages.Wait()
 			}
@@ -95,12 +96,12 @@ func (e *Executor) cachePages(task Task, manifest *segment.Manifest, pages [][]b
 	return totalBytes
 }
 
-func (e *Executor) publishPages(ctx context.Context, task Task, manifest *segment.Manifest, pages [][]byte) error {
+func (e *Executor) publishPages(ctx context.Context, task Task, objects map[segment.Key][]byte) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pagePublishLimit)
-	for number, page := range pages {
+	for key, data := range objects {
 		group.Go(func() error {
-			_, _, err := e.commitObject(ctx, task, manifest.GetIndexPageKey(task.Title.TitleVersion, uint32(number)), page)
+			_, _, err := e.commitObject(ctx, task, key, data)
 			return err
 		})
 	}
@@ -124,10 +125,10 @@ func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(con
 func (e *Executor) loadPage(
 	ctx context.Context, title segment.TitleVersion, manifest *segment.Manifest, number uint32, isSealed bool,
 ) ([]byte, error) {
-	load := func(ctx context.Context, key cacheKey) ([]byte, error) {
+	load := func(ctx context.Context, _ cacheKey) ([]byte, error) {
 		deadline, backoff := time.Now().Add(pageTimeout), wait.NewBackoff(minPageRetryDelay, maxPageRetryDelay)
 		for ; ; _ = backoff.Sleep(context.WithoutCancel(ctx)) {
-			page, err := e.readSharedObject(ctx, key.Key, isSealed)
+			page, err := e.readPage(ctx, title, manifest, number, isSealed)
 			if digest, isKnown := findPageDigest(manifest, number); err == nil && isKnown && xxhash.Sum64(page) != digest {
 				return nil, fmt.Errorf("%w: index page %d belongs to another probe than the manifest", segment.ErrSuperseded, number)
 			}
@@ -151,7 +152,7 @@ func (e *Executor) rebuildPage(ctx context.Context, task Task, manifest *segment
 	task.Tier, task.IsDue, task.OnEncoded = demand.Background, false, func(uint32, []byte) {}
 	task.OnPublished = func(uint32, error) {} // After a failure, the next worker that lacks the page rebuilds it.
 	err = e.enqueuePublish(ctx, task, 0, 0, func(ctx context.Context) error {
-		return e.publishPages(ctx, task, manifest, probe.IndexPages)
+		return e.publishPages(ctx, task, repackPages(task.Title.TitleVersion, manifest, probe.IndexPages))
 	})
 	return probe.IndexPages[number], err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/media/container/bundle"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -42,6 +43,21 @@ func (s slowPageStore) Get(_ context.Context, key segment.Key) (storeclient.Obje
 		return storeclient.Object{Data: data.([]byte)}, nil
 	}
 	return storeclient.Object{}, model.ErrNotFound
+}
+
+// getPageKey returns the key of the object that holds page 0 of the first manifest.
+func (s slowPageStore) getPageKey(t *testing.T) segment.Key {
+	object, err := s.Get(t.Context(), testTitle.Key(segment.TrackManifest, 0))
+	require.NoError(t, err)
+	manifest, err := segment.DecodeManifest(object.Data)
+	require.NoError(t, err)
+	return manifest.GetIndexPageKey(testTitle.TitleVersion, 0)
+}
+
+func (s slowPageStore) getStoredPage(t *testing.T) string {
+	object, _ := s.Get(t.Context(), s.getPageKey(t))
+	pages, _ := bundle.Unpack(object.Data)
+	return string(pages[0])
 }
 
 // pageEncoder has one index page, and emits it as each segment.
@@ -88,10 +104,10 @@ func TestIndexPagesCanFollowTheirManifest(t *testing.T) {
 			}
 			require.NoError(t, executeTask(segment.TrackManifest, "page", testCase.pageDelay), name)
 			require.ErrorIs(t, executeTask(segment.Track720p, testCase.rebuiltPage, 0), testCase.expectedErr, name)
-			for _, track := range []segment.Track{segment.TrackSourceIndex, segment.Track720p} {
-				object, _ := slowPageStore{objects: objects}.Get(t.Context(), testTitle.Key(track, 0))
-				require.Equal(t, testCase.expectedErr == nil, string(object.Data) == "page", name)
-			}
+			store := slowPageStore{objects: objects}
+			object, _ := store.Get(t.Context(), testTitle.Key(segment.Track720p, 0))
+			require.Equal(t, testCase.expectedErr == nil, string(object.Data) == "page", name)
+			require.Equal(t, testCase.expectedErr == nil, store.getStoredPage(t) == "page", name)
 		})
 	}
 }

@@ -48,7 +48,7 @@ func TestProbeThatCrossesARestoreStoresItsPagesAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newRestorableStore()
 		require.NoError(t, probeThroughRestore(t, store, testTitle))
-		require.Equal(t, "page", store.getText(t, segment.TrackSourceIndex))
+		require.Equal(t, "page", store.getStoredPage(t))
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/media/container/bundle"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -84,8 +85,9 @@ func TestLosingProbeUsesThePagesOfTheWinner(t *testing.T) {
 
 func TestPageOfAnotherProbeSupersedesTheVersion(t *testing.T) {
 	store := newRestorableStore()
-	store.objects.Store(testTitle.Key(segment.TrackSourceIndex, 0), []byte("orphan"))
 	require.NoError(t, store.newWorker(t, pageEncoder{page: "page"})(segment.TrackManifest))
+	bundles, _ := bundle.Pack([][]byte{[]byte("orphan")})
+	store.objects.Store(store.getPageKey(t), bundles[0])
 	require.ErrorIs(t, store.newWorker(t, pageEncoder{})(segment.Track720p), segment.ErrSuperseded)
 	require.Empty(t, store.getText(t, segment.Track720p))
 	require.NotEmpty(t, store.getText(t, segment.TrackSuperseded))
