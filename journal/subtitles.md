@@ -73,3 +73,15 @@ gains are 0 or 1, because it then asks the resampler for a default matrix; gains
 With noise at 1, 5 and 30 fps, a segment of d seconds held at most d + 1.09 s of the nominal bitrate. The rate buffer allows d + 2 s.
 A factor of 2.2 covers the allowance for full segments, and the measured value for a last segment of 1 s. ffmpeg's AAC encoder at
 128 kbit/s reached 340 kbit/s over 1 s when noise followed a quiet tone, so audio counts with the format's limit.
+
+## Files that tools have altered
+
+| Input | Rule, and why |
+|---|---|
+| A timing line after machine translation | NFKC, no format characters, and any separators. An arrow other than `-->` needs hours and a fraction, because `10:00 - 11:00` is text. A line that still has a full time beside an arrow, or after a counter, refuses the file by its number: it was shown as text |
+| `\N` and `\h` in SubRip | Codes, unless the cue has another backslash, a drive letter or a LaTeX command that starts alike. ffmpeg converts them always, and turns `C:\new` into two lines. `DOMAIN\Name` is misread |
+| Times that count from the start timecode | Subtracted only if that puts more cues within the title, so a file that fitted before is unchanged. Below 10 minutes, all cues must have been late: one trailing cue would otherwise shift a good file. ffprobe reads the timecode only for such files, so it is no part of other probes |
+| Other formats | A warning by extension. They are not read, since bitmap subtitles would exhaust the limit of 32 MiB |
+
+Embedded packets are converted by jobs, and no probe reads them all. Marking every SubRip or SubStation Alpha stream would give most Matroska films a new version, video included.
+So stored segments of embedded subtitles keep their escape codes until a purge.

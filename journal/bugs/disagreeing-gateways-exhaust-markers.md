@@ -9,9 +9,11 @@
   still ends with an unmarked version. The same run answers 404.
 - **Cost:** during a disagreement, two more markers for each gateway that starts, or that reloads the title's state after an eviction.
 - **Test:** `TestDeletionIsRecordedAfterGatewaysHaveDisagreed`.
-- **Open:** if the outdated gateway stops after such a disagreement, a source outage serves the version until the other marks it again.
-  `TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped` is an expected failure.
+- **Second fault:** if the outdated gateway stops after such a disagreement, a source outage served the version until the other marked it again.
 - **Partial fix:** the other gateway never marked it again. It now does so at a request after 5 minutes, and doubles that delay each time, which adds
   about 16 markers in the first day. `TestDeletionIsRecordedAgainWithExponentialBackoff` shows it.
 - **Why a delay remains:** only a new mark reveals whether the outdated gateway still undoes it, so a fixed delay needs markers in proportion to the
   duration of the disagreement. Limiting the undoing instead would answer 404 for a present title if the marking gateway is the outdated one.
+- **Fix of the second fault:** with 64 markers in either track, the absence of a mark is no evidence. In a source outage such a version answers 503, for good, also if its
+  title is present. A purge gives it a new version without markers. `TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped` and
+  `TestVersionWithExhaustedMarkersNeedsTheSource` show it.

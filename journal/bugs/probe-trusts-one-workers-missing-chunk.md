@@ -22,9 +22,11 @@ Otherwise the worker that lacked the chunk waits for the running probe, until it
 With mock S3 that answers 404 to one worker and delays each read of the others by 2 s, 6 of 6 titles got 410 on two workers and 2 of 3 on three. Now none does, and they
 start after the slow probe's 11.5 s. The cost is the wait of a damaged title on two workers of which one hangs: 3.7 to 6.9 s instead of 4.0 to 5.5 s, in three starts each.
 
-**Open.** The scheduler cannot tell a slow worker from a hung one, and without a timeout a damaged title started after 44 s. So an incomplete probe is still published
-if the only other worker exceeds those limits, or if no other has a slot for 2 s. `TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe` is expected to fail.
+**Third fix.** Each of those timeouts let one worker's report publish a write-once object, so they are gone. A probe may be incomplete only after another worker's probe was,
+or if the scheduler knows no other worker. Two more ways came to light: any earlier failure, such as a reset connection, counted as the first finding, and so did a second
+worker that took no claims for a moment. The price is the 44 s above, for a title that is damaged *and* whose only other worker hangs. If that worker keeps failing, viewers
+get `source_unavailable` until it recovers or is stopped. I chose that over 410 for intact titles, which needs only one fault.
 
 **Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestProbeWithoutAClaimStopsAtAMissingChunk`,
-`TestAnIncompleteHedgeDoesNotOvertakeASlowProbe`, `TestAnIncompleteProbeDoesNotHedgeItsSlowRetry`, `TestAThirdWorkerReplacesAnIncompleteHedge`,
-`TestAProbeThatHangsWithoutAReportBlocksAnIncompleteHedgeForTenSeconds` and `TestAHungProbeDoesNotBlockAnIncompleteHedge`, whose hung worker now reports its stall.
+`TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe`, `TestAnIncompleteProbeDoesNotHedgeItsSlowRetry`, `TestAThirdWorkerReplacesAnIncompleteHedge`,
+`TestAnIncompleteProbeWaitsForAWorkerThatTakesNoClaims` and `TestAnotherErrorDoesNotConfirmAnIncompleteProbe`. Two tests that required the timeouts were deleted.
