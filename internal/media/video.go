@@ -74,9 +74,6 @@ type Video struct {
 	AwaitsAudit bool `json:",omitempty" output:"-"`
 	// HasInBandSets means that the probe has found a parameter set in a packet, so a seek can skip others.
 	HasInBandSets bool `json:",omitempty" output:"-"`
-	// HasOpenGOPs explains HasInBandSets: muxers repeat the parameter sets of H.264 only before IDR pictures.
-	// It is false if a keyframe that the probe has failed to read can be one.
-	HasOpenGOPs bool `json:",omitempty" output:"-"`
 	// HasSparseEnd means that unindexed, reordered H.264 has few packets within ComputeRecoveryDuration of its end.
 	HasSparseEnd bool `json:",omitempty"`
 	// X264Build is set if the decoder must imitate a bug of the x264 build that only the first packet names.
@@ -176,11 +173,6 @@ func (v *Video) EstimateFrameInterval() time.Duration {
 // ComputeAspectRatio returns the displayed width of the stored picture, divided by its height.
 func (v *Video) ComputeAspectRatio() float64 {
 	return float64(v.Width) * v.PixelAspectRatio / float64(v.Height)
-}
-
-// MayHideSetChange reports whether the known parameter sets suggest that unreadable packets change them.
-func (v *Video) MayHideSetChange() bool {
-	return v.HasInBandSets && !v.HasOpenGOPs || len(v.InheritedSets) > 0
 }
 
 // CanChangeSize reports whether the codec allows frames of another size or aspect ratio than the first.

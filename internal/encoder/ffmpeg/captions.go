@@ -11,96 +11,20 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/cea608"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// CEA-608 is a stream of commands, so the decoder needs the samples around a time range too.
-const (
-	// captionMargin is always read. It covers the loading of a caption and the 16 s after which a television erases it.
-	captionMargin = 32 * time.Second
-	// captionContextPairCount is the number of byte pairs, other than padding, in three captions of four full rows.
-	captionContextPairCount = 256
-	// A track can be padding throughout, so a search ends after captionMargin, maxCaptionContextSamples and the read budget.
-	maxCaptionContextSamples = 64
-	maxCaptionBytes          = 4 << 20
-	// captionHeaderBytes is the size of the atom header before the pairs of a sample.
-	captionHeaderBytes = 8
-)
-
-// Commands of CEA-608 channel 1.
-const (
-	rollUpTwoRows, rollUpFourRows, resumeDirectCaptioning, carriageReturn = 0x1425, 0x1427, 0x1429, 0x142D
-	eraseDisplayedMemory, eraseNonDisplayedMemory, endOfCaption           = 0x142C, 0x142E, 0x142F
-	resumeCaptionLoading                                                  = 0x1420
-)
-
-// minTextPair is the lowest pair that starts with a character.
-const minTextPair = 0x2000
-
-func isCaptionMode(pair uint16) bool {
-	return pair == resumeCaptionLoading || pair == resumeDirectCaptioning || pair >= rollUpTwoRows && pair <= rollUpFourRows
-}
-
-// listCaptionPairs returns the byte pairs in the atoms of packet, without parity bits and padding.
-func listCaptionPairs(packet []byte) (pairs []uint16) {
-	const parityMask = 0x7F7F
-	for len(packet) >= captionHeaderBytes {
-		size := min(max(int(binary.BigEndian.Uint32(packet)), captionHeaderBytes), len(packet))
-		for offset := captionHeaderBytes; offset+2 <= size; offset += 2 {
-			if pair := binary.BigEndian.Uint16(packet[offset:]) & parityMask; pair != 0 {
-				pairs = append(pairs, pair)
-			}
-		}
-		packet = packet[size:]
-	}
-	return pairs
-}
-
-// isCaptionContextComplete takes the pairs that a search in direction has found, nearest first.
-func isCaptionContextComplete(pairs []uint16, direction int) bool {
-	if len(pairs) >= captionContextPairCount {
-		return true
-	}
-	pairs = slices.Compact(slices.Clone(pairs)) // Commands are usually sent twice.
-	index := slices.Index(pairs, endOfCaption)
-	if direction > 0 {
-		return index >= 0 || slices.Contains(pairs, eraseDisplayedMemory) || slices.Contains(pairs, carriageReturn)
-	}
-	if index < 0 {
-		return hasAllDisplayedRows(pairs)
-	}
-	earlier := pairs[index+1:]
-	return slices.Contains(earlier, eraseNonDisplayedMemory) || slices.Contains(earlier, endOfCaption)
-}
-
-// hasAllDisplayedRows reports whether pairs select roll-up or paint-on mode, and erase or scroll out all earlier text.
-func hasAllDisplayedRows(pairs []uint16) bool {
-	const maxRowCount = 4
-	var rowCount int
-	var hasMode bool
-	for _, pair := range pairs {
-		hasMode = hasMode || isCaptionMode(pair) && pair != resumeCaptionLoading
-		if pair == carriageReturn {
-			rowCount++
-		}
-	}
-	return hasMode && (rowCount > maxRowCount || slices.Contains(pairs, eraseDisplayedMemory))
-}
+const maxCaptionBytes = 4 << 20
 
 // listCaptionSamples reads only the index.
 func (r *titleReader) listCaptionSamples(stream *media.Stream) (*container.Excerpt, error) {
 	return r.Data.GetIndex().FindExcerpt(container.NewReader(r.Source), r.LoadPage, media.TimeRange{
-		Stream: stream, Kind: segment.KindSubtitles, Start: stream.Start - captionMargin, End: stream.End + captionMargin,
+		Stream: stream, Kind: segment.KindSubtitles, Start: stream.Start - cea608.Margin, End: stream.End + cea608.Margin,
 	})
-}
-
-// exceedsCaptionSearch reports whether a search that starts at one of two indexes of samples ends before the other.
-func exceedsCaptionSearch(samples []container.Sample, earlier, later int) bool {
-	return later-earlier >= maxCaptionContextSamples && samples[later].Offset-samples[earlier].Offset > container.ReadBudgetBytes
 }
 
 // searchCaptionPairs calls isComplete with the pairs of each sample of track from index first on, other than padding, until
@@ -111,8 +35,8 @@ func (r *titleReader) searchCaptionPairs(
 ) (hasReachedLimit bool, _ error) {
 	samples, reader := track.Samples, container.NewReader(r.Source)
 	for index := first; index >= 0 && index < len(samples); index += direction {
-		if isLimited && exceedsCaptionSearch(samples, min(first, index), max(first, index)) &&
-			track.Timescale.ConvertToDuration(samples[index].PTS-samples[first].PTS).Abs() > captionMargin {
+		if isLimited && cea608.ExceedsSearch(samples, min(first, index), max(first, index)) &&
+			track.Timescale.ConvertToDuration(samples[index].PTS-samples[first].PTS).Abs() > cea608.Margin {
 			return true, nil
 		}
 		reader.PlanReads(samples[index])
@@ -120,7 +44,7 @@ func (r *titleReader) searchCaptionPairs(
 		if err != nil {
 			return false, err
 		}
-		pairs := listCaptionPairs(packet)
+		pairs := cea608.ListPairs(packet)
 		if direction < 0 {
 			slices.Reverse(pairs)
 		}
@@ -142,11 +66,11 @@ func findSampleAfter(track *container.Excerpt, instant time.Duration) int {
 func (r *titleReader) findCaptionContextBound(
 	track *container.Excerpt, instant time.Duration, direction int,
 ) (time.Duration, error) {
-	first, margin := findSampleAfter(track, instant)+min(direction, 0), captionMargin
+	first, margin := findSampleAfter(track, instant)+min(direction, 0), cea608.Margin
 	var pairs []uint16
 	addPairs := func(sampleTime time.Duration, found []uint16) bool {
 		pairs, margin = append(pairs, found...), max(margin, (sampleTime-instant).Abs()+time.Second)
-		return isCaptionContextComplete(pairs, direction)
+		return cea608.IsContextComplete(pairs, direction)
 	}
 	hasReachedLimit, err := r.searchCaptionPairs(track, first, direction, true, addPairs)
 	if hasReachedLimit && direction < 0 {
@@ -162,23 +86,23 @@ func (r *titleReader) mayShowCaption(track *container.Excerpt, instant time.Dura
 	var last uint16
 	findChange := func(_ time.Duration, pairs []uint16) bool {
 		if index := slices.IndexFunc(pairs, func(pair uint16) bool {
-			return pair == eraseDisplayedMemory || pair == endOfCaption || pair >= minTextPair
+			return pair == cea608.EraseDisplayedMemory || pair == cea608.EndOfCaption || pair >= cea608.MinTextPair
 		}); index >= 0 {
 			last = pairs[index]
 		}
 		return last != 0
 	}
 	hasReachedLimit, err := r.searchCaptionPairs(track, findSampleAfter(track, instant)-1, -1, true, findChange)
-	return hasReachedLimit || err != nil || last != 0 && last != eraseDisplayedMemory
+	return hasReachedLimit || err != nil || last != 0 && last != cea608.EraseDisplayedMemory
 }
 
 // findCaptionMode returns the latest mode command up to instant, or 0. If that is beyond the limits
 // of a search, it returns the latest one in distant, or else the first one of track.
 func (r *titleReader) findCaptionMode(
-	track *container.Excerpt, distant reader.DistantCaptions, instant time.Duration,
+	track *container.Excerpt, distant cea608.Distant, instant time.Duration,
 ) (mode uint16, _ error) {
 	hasMode := func(_ time.Duration, pairs []uint16) bool {
-		if index := slices.IndexFunc(pairs, isCaptionMode); index >= 0 {
+		if index := slices.IndexFunc(pairs, cea608.IsMode); index >= 0 {
 			mode = pairs[index]
 		}
 		return mode != 0
@@ -198,15 +122,15 @@ func (r *titleReader) findCaptionMode(
 
 // prependCaptionMode makes excerpt start with the mode command of track, if the captions from instant on inherit that.
 func (r *titleReader) prependCaptionMode(
-	track, excerpt *container.Excerpt, distant reader.DistantCaptions, instant time.Duration,
+	track, excerpt *container.Excerpt, distant cea608.Distant, instant time.Duration,
 ) error {
 	var inheritsMode bool
 	_, err := r.searchCaptionPairs(excerpt, 0, 1, false, func(sampleTime time.Duration, pairs []uint16) bool {
-		if slices.ContainsFunc(pairs, isCaptionMode) {
+		if slices.ContainsFunc(pairs, cea608.IsMode) {
 			inheritsMode = inheritsMode && sampleTime > instant
 			return true
 		}
-		inheritsMode = inheritsMode || slices.Max(pairs) >= minTextPair
+		inheritsMode = inheritsMode || slices.Max(pairs) >= cea608.MinTextPair
 		return false
 	})
 	if !inheritsMode || err != nil {
@@ -214,10 +138,10 @@ func (r *titleReader) prependCaptionMode(
 	}
 	mode, err := r.findCaptionMode(track, distant, instant)
 	excerpt.RepairPacket = func(packet []byte) []byte {
-		if mode == 0 || len(packet) < captionHeaderBytes {
+		if mode == 0 || len(packet) < cea608.HeaderBytes {
 			return packet
 		}
-		packet = slices.Concat(packet[:captionHeaderBytes], addOddParity(mode), packet[captionHeaderBytes:])
+		packet = slices.Concat(packet[:cea608.HeaderBytes], addOddParity(mode), packet[cea608.HeaderBytes:])
 		binary.BigEndian.PutUint32(packet, binary.BigEndian.Uint32(packet)+2)
 		mode = 0
 		return packet
@@ -248,7 +172,7 @@ func (r *titleReader) decodeCaptions(
 	if timeRange.End, err = r.findCaptionContextBound(track, timeRange.End, 1); err != nil {
 		return nil, err
 	}
-	extendTimeRange(distant, &timeRange, shown)
+	distant.ExtendTimeRange(&timeRange, shown)
 	reader := container.NewReader(r.Source)
 	excerpt, err := r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, timeRange)
 	if err != nil || len(excerpt.Samples) == 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -281,9 +282,9 @@ func TestLargerPictureBetweenTheSamplesStartsAFullProbe(t *testing.T) {
 			// The noise gives the small keyframes more bytes than the large ones.
 			small := generatePart("color=gray:s=160x90:r=5,noise=alls=100", 100)
 			data := concatenateParts(t, test.extension, small, generatePart("color=gray:s=1280x720:r=5", 10), small)
-			padding := make([]byte, maxSizeScanBytes)
+			padding := make([]byte, container.ReadBudgetBytes)
 			if test.extension == "ts" {
-				padding = bytes.Repeat(append([]byte("\x47\x1F\xFF\x10"), make([]byte, 184)...), maxSizeScanBytes/188)
+				padding = bytes.Repeat(append([]byte("\x47\x1F\xFF\x10"), make([]byte, 184)...), container.ReadBudgetBytes/188)
 			}
 			title := probeTitle(t, append(data, padding...))
 			require.Nil(t, title.Manifest.FindTrack(segment.Track720p))
@@ -318,7 +319,7 @@ func TestRenditionsFitAShortStretchWithALargerPicture(t *testing.T) {
 	}{
 		"VP8 in WebM": {"webm", "webm", vp8Options, 0}, "H.264 in MPEG-TS": {"ts", "ts", h264Options, 0},
 		"HEVC in MP4": {"mp4", "ts", fastHEVCOptions, 0}, "MPEG-4 in AVI": {"avi", "ts", "-c:v mpeg4", 0},
-		"large H.264 in MP4": {"mp4", "ts", h264Options, maxSizeScanBytes},
+		"large H.264 in MP4": {"mp4", "ts", h264Options, container.ReadBudgetBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

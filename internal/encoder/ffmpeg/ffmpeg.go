@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/remux"
@@ -64,8 +65,6 @@ type Encoder struct {
 	logger      *slog.Logger
 	runner      *process.Runner
 	usesBFrames bool
-	// readsEveryPacket is set only in the copy that ProbeFully uses.
-	readsEveryPacket bool
 
 	copyLimits     remux.Limits
 	prefersQuality bool
@@ -120,24 +119,22 @@ func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index u
 }
 
 // Probe implements encoder.Encoder.
-func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (result encoder.Probe, err error) {
-	ctx = process.MarkConfidential(ctx, file.IsEncrypted())
+func (e *Encoder) Probe(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
+	return e.probeSource(process.MarkConfidential(ctx, file.IsEncrypted()), title, &reader.UnreadRecorder{File: file}, nil)
+}
+
+// probeSource is Probe, or with pass a complete probe. pass reads through recorder.
+func (e *Encoder) probeSource(
+	ctx context.Context, title segment.TitleRef, recorder *reader.UnreadRecorder, pass *scan.Content,
+) (result encoder.Probe, err error) {
 	err = e.runDiagnosed(ctx, func() error {
-		recorder := &reader.UnreadRecorder{File: file}
-		if result, err = e.probeFile(ctx, title, recorder); err != nil {
-			result, err = e.probeReadablePrefix(ctx, title, recorder, err)
+		if result, err = e.probeFile(ctx, title, recorder, pass); err != nil {
+			result, err = e.probeReadablePrefix(ctx, title, recorder, err, pass != nil)
 		}
 		result.IsIncomplete = recorder.GetFirstError() != nil
 		return err
 	})
 	return result, err
-}
-
-// ProbeFully implements encoder.FullProber.
-func (e *Encoder) ProbeFully(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	prober := *e
-	prober.readsEveryPacket = true
-	return prober.Probe(ctx, title, file)
 }
 
 func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {

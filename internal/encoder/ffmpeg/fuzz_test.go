@@ -44,7 +44,7 @@ func FuzzContainers(f *testing.F) {
 func readMPEGVideo(t *testing.T, source *io.SectionReader, format string, streamID int64) error {
 	description := &media.Description{Format: format, Video: &media.Video{Stream: media.Stream{ID: streamID, End: time.Minute}}}
 	program := mpeg.SelectStreams(source, []int64{streamID})
-	layout, _, _, err := mpeg.ScanLayout(program, description, false)
+	layout, _, _, err := mpeg.ScanLayout(program, description, nil)
 	require.NoError(t, err)
 	shifted, err := io.ReadAll(mpeg.ApplySpans(program, layout.Spans))
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func feedIndexedVideo(reader *container.Reader) (err error) {
 	description := &media.Description{Video: &media.Video{Stream: media.Stream{ID: 1, FirstPacketOffset: firstPacketOffset}}}
 	var pages container.Pages
 	var index container.Index
-	if tables, tablesErr := mp4.ReadTables(reader); tablesErr == nil {
+	if tables, tablesErr := mp4.ReadTables(reader, nil); tablesErr == nil {
 		tables.DescribePlainFile(reader)
 		index = tables.BuildIndex(description, &pages)
 	} else if metadata, metadataErr := matroska.ReadMetadata(reader); metadataErr == nil {

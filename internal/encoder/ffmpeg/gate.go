@@ -2,12 +2,14 @@ package ffmpeg
 
 import (
 	"context"
+	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -110,6 +112,9 @@ func (g *publishGate) decidePublication(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := g.checkFindings(ctx, records); err != nil {
+			return err
+		}
 		for _, record := range records {
 			if record.Damage != "" && (current.toleratesDamage == nil || !current.toleratesDamage(record)) {
 				return newUnreadChunkError(current.subject, record.Damage)
@@ -117,6 +122,22 @@ func (g *publishGate) decidePublication(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkFindings fails with encoder.ErrNeedsFullProbe if records hold a fact that the probe lacks.
+func (g *publishGate) checkFindings(ctx context.Context, records []encoder.ScanRecord) error {
+	if len(records) == 0 {
+		return nil
+	}
+	data, err := reader.DecodeTitleData(g.job.Manifest)
+	if err != nil {
+		return err
+	}
+	hasChanged, err := scan.ApplyRecords(&data, records, func(page uint32) ([]byte, error) { return g.job.LoadIndexPage(ctx, page) })
+	if hasChanged {
+		return fmt.Errorf("%w: a scan contradicts the probe", encoder.ErrNeedsFullProbe)
+	}
+	return err
 }
 
 func newUnreadChunkError(subject, cause string) error {

@@ -1,28 +1,74 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/sequential"
 )
+
+// IndexResult.Detail names the first maxDetailCount causes.
+const maxDetailCount = 3
 
 // IndexSource implements encoder.Indexer.
 func (e *Encoder) IndexSource(
 	ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(offset int64) error,
-) (encoder.IndexResult, error) {
-	probed, err := e.ProbeFully(ctx, title, file)
-	switch code := problem.GetCode(err); {
-	case code == problem.UnsupportedMedia:
-		return encoder.IndexResult{Status: encoder.IndexUnsupported, Detail: err.Error()}, nil
-	case code == problem.SourceDamaged:
-		return encoder.IndexResult{Status: encoder.IndexDamaged, Detail: err.Error()}, nil
-	case err != nil:
-		return encoder.IndexResult{}, err
-	case probed.IsIncomplete:
-		return encoder.IndexResult{Probe: probed, Status: encoder.IndexDamaged, Detail: "a chunk is missing or damaged"}, nil
+) (result encoder.IndexResult, _ error) {
+	ctx = process.MarkConfidential(source.MarkSingleUse(ctx), file.IsEncrypted())
+	recorder := &reader.UnreadRecorder{File: file}
+	pass := scan.StartPass(ctx, recorder, reportProgress)
+	defer pass.Close()
+	probed, probeErr := e.probeSource(ctx, title, recorder, pass)
+	code := problem.GetCode(probeErr)
+	if probeErr != nil && code != problem.UnsupportedMedia && code != problem.SourceDamaged {
+		return result, probeErr
 	}
-	return encoder.IndexResult{Probe: probed, Status: encoder.IndexOK}, reportProgress(file.Size())
+	damage, err := pass.Finish()
+	if err != nil {
+		return result, err
+	} else if probeErr == nil {
+		result.Probe = probed
+	}
+	if code != problem.UnsupportedMedia {
+		damage = slices.Concat(damage, pass.ListOverwritten())
+	}
+	slices.SortFunc(damage, func(a, b sequential.Damage) int { return cmp.Compare(a.Start, b.Start) })
+	var causes []string
+	for _, current := range damage {
+		result.DamagedRanges, causes = append(result.DamagedRanges, current.Range), append(causes, current.Err.Error())
+	}
+	if cause := cmp.Or(probeErr, recorder.GetFirstError()); cause != nil && (probeErr != nil || causes == nil) {
+		causes = slices.Insert(causes, 0, cause.Error())
+	}
+	switch causes = slices.Compact(causes); {
+	case causes == nil:
+		result.Status = encoder.IndexOK
+	case code == problem.UnsupportedMedia && damage == nil:
+		result.Status = encoder.IndexUnsupported
+	default:
+		result.Status = encoder.IndexDamaged
+	}
+	if len(causes) > maxDetailCount {
+		causes = append(causes[:maxDetailCount], fmt.Sprintf("and %d more", len(causes)-maxDetailCount))
+	}
+	result.Detail = strings.Join(causes, "; ")
+	return result, reportProgress(file.Size())
+}
+
+// Scan implements encoder.Scanner.
+func (e *Encoder) Scan(
+	ctx context.Context, job encoder.Job, kind encoder.ScanKind, start, end time.Duration, emit func(encoder.ScanRecord) error,
+) error {
+	return scan.ScanRange(process.MarkConfidential(ctx, job.File.IsEncrypted()), e.runner, job, kind, start, end, emit)
 }

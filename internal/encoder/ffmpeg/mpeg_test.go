@@ -157,7 +157,7 @@ func TestTeletextClockDoesNotHideAJump(t *testing.T) {
 	}
 	layout, _, _, err := mpeg.ScanLayout(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), &media.Description{
 		Format: media.FormatMPEGTS, Listed: []media.ListedStream{{ID: teletextPID, Type: "subtitle", Codec: "dvb_teletext"}},
-	}, false)
+	}, nil)
 	require.NoError(t, err)
 	require.Len(t, layout.Spans, 2)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -130,7 +131,7 @@ func (title *testTitle) isUpright(t *testing.T, index uint32) bool {
 
 func TestOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 	t.Parallel()
-	const fillerParameters = "bitrate=9000:vbv-maxrate=9000:vbv-bufsize=1000:filler=1"
+	const fillerParameters = "bitrate=52000:vbv-maxrate=52000:vbv-bufsize=6000:filler=1"
 	messages := map[int]orientationMessage{40: halfTurnMessage, 160: cancelMessage}
 	for name, source := range map[string]orientedSource{
 		"h264":    {"h264", "mkv", "open-gop=1:bframes=2", 275, messages},
@@ -163,7 +164,7 @@ func TestUnindexedOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 			t.Parallel()
 			data := source.generateSource(t)
 			if name == "sampled" {
-				data = padTransportStream(data, 0x100, 64<<20)
+				data = padTransportStream(data, 0x100, 2*container.ReadBudgetBytes)
 			}
 			title := probeTitle(t, data)
 			if name == "sampled" {
@@ -181,7 +182,7 @@ func TestUnindexedOpenGOPKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 func TestLargeTitleWithoutAFullProbeKeepsTheOrientationOfAnEarlierMessage(t *testing.T) {
 	t.Parallel()
 	source := orientedSource{"h264", "ts", "open-gop=1:bframes=2", 400, map[int]orientationMessage{40: halfTurnMessage}}
-	title := probeTitle(t, padTransportStream(source.generateSource(t), 0x100, 64<<20))
+	title := probeTitle(t, padTransportStream(source.generateSource(t), 0x100, 2*container.ReadBudgetBytes))
 	expectSymptom(t, title.isUpright(t, 6), "segment 6 has the orientation of the first frame")
 }
 

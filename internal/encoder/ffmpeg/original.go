@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"context"
-	"io"
 	"weak"
 
 	"github.com/maypok86/otter/v2"
@@ -17,11 +16,11 @@ import (
 )
 
 // planCopies adds the copied tracks to manifest, or the reasons that there are none.
-func (p *titleProbe) planCopies(content *io.SectionReader, manifest *segment.Manifest, limits remux.Limits) (err error) {
-	video := p.data.Description.Video
+func (p *titleProbe) planCopies(ctx context.Context, manifest *segment.Manifest, limits remux.Limits) (err error) {
+	video, content := p.data.Description.Video, source.NewReader(source.LimitReadAhead(ctx, 0), p.file)
 	source := &remux.Source{
 		Content: content, Description: p.data.Description, Index: p.data.GetIndex(), LoadPage: p.pages.LoadPage, Pages: p.pages,
-		IsCached: video != nil && video.HasAllInheritedSets && !p.readsEveryPacket,
+		IsCached: video != nil && video.HasAllInheritedSets && p.isSmall() && p.file.NewSparseReader(ctx) != nil,
 	}
 	p.data.Remux, err = remux.NewPlan(source, manifest, limits)
 	return err

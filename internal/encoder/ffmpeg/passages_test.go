@@ -140,7 +140,7 @@ func TestUnplayablePassageIsNamed(t *testing.T) {
 func TestLargeLiveRecordingJoinedWithAShortOne(t *testing.T) {
 	t.Parallel()
 	long := generateLargeSource(t, "mkv", "-live 1", 200)
-	require.Greater(t, len(long), container.MaxScannedBytes)
+	require.Greater(t, len(long), container.ReadBudgetBytes)
 	for _, seconds := range []int{1, 4, 24} {
 		short := generateLargeSource(t, "mkv", "-live 1", seconds)
 		for _, data := range [][]byte{slices.Concat(long, short), slices.Concat(short, long)} {
@@ -155,6 +155,12 @@ func TestLargeLiveRecordingAfterAShortOneWithAHigherBitrate(t *testing.T) {
 		"-c:v libx264 -preset ultrafast -qp 4 -c:a ac3 -live 1")
 	duration := probeTitle(t, slices.Concat(first, generateLargeSource(t, "mkv", "-live 1", 200))).Manifest.Duration
 	require.InDelta(t, 204, duration.Seconds(), 0.3)
+}
+
+func TestLargeLiveRecordingWhoseTimestampsStartAfterThoseOfAShortOne(t *testing.T) {
+	t.Parallel()
+	first, second := generateLargeSource(t, "mkv", "-live 1", 24), generateLargeSource(t, "mkv", "-live 1 -output_ts_offset 60", 200)
+	require.InDelta(t, 224, probeTitle(t, slices.Concat(first, second)).Manifest.Duration.Seconds(), 0.3)
 }
 
 func TestFLVWithAnEmptyAudioConfigurationIsOnePassage(t *testing.T) {

@@ -1,7 +1,6 @@
 package ffmpeg
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/avi"
@@ -27,12 +27,19 @@ import (
 
 // titleProbe is the state of one call of Encoder.Probe.
 type titleProbe struct {
-	runner           *process.Runner
-	usesBFrames      bool
-	logger           *slog.Logger
-	source           *io.SectionReader
-	file             source.File
+	runner      *process.Runner
+	usesBFrames bool
+	logger      *slog.Logger
+	source      *io.SectionReader
+	file        source.File
+	// pass is set by an index pass, and readsEveryPacket also in the probes of its passages.
+	pass             *scan.Content
 	readsEveryPacket bool
+	// isPartial means that file lacks the bytes of a missing chunk.
+	isPartial bool
+	// facts is set once the probe has read every packet. fragments can supply them.
+	facts     *scan.Facts
+	fragments *scan.FragmentScan
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
@@ -40,15 +47,21 @@ type titleProbe struct {
 	pages    container.Pages
 }
 
-func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file source.File) (encoder.Probe, error) {
-	recorder := &reader.UnreadRecorder{File: file}
-	file = recorder
+func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, recorder *reader.UnreadRecorder, pass *scan.Content) (encoder.Probe, error) {
+	var file source.File = recorder
+	if pass != nil {
+		file = pass.OpenFile()
+	}
 	p := &titleProbe{
 		runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, file),
-		data: reader.TitleData{Format: reader.TitleDataFormat, IsComplete: e.readsEveryPacket}, usesBFrames: e.usesBFrames,
-		file: file, readsEveryPacket: e.readsEveryPacket,
+		data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames,
+		file: file, pass: pass, readsEveryPacket: pass != nil,
 	}
-	p.preloadEnds(ctx)
+	if pass == nil {
+		p.preloadEnds(ctx)
+	} else {
+		p.source = source.NewReader(source.LimitReadAhead(ctx, 1<<20), file) // The pass has read or will read the same bytes.
+	}
 	if err := classifyDescriptionError(p.describeSource(ctx)); err != nil {
 		return encoder.Probe{}, err
 	} else if err := p.joinPassages(ctx); err != nil {
@@ -56,7 +69,7 @@ func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, file so
 	}
 	manifest, err := p.buildManifest(ctx, file)
 	if err == nil {
-		err = p.planCopies(source.NewReader(source.LimitReadAhead(ctx, 0), file), manifest, e.copyLimits)
+		err = p.planCopies(ctx, manifest, e.copyLimits)
 	}
 	if err == nil {
 		p.data.UnreadRanges = recorder.SelectRanges()
@@ -86,7 +99,12 @@ func (p *titleProbe) preloadEnds(ctx context.Context) {
 // readContainer sets p.tables or p.metadata, if either applies.
 func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 	packets := container.NewReader(p.source)
-	if p.tables, err = mp4.ReadTables(packets); err == nil {
+	var fragments *mp4.FragmentScan
+	if p.pass != nil {
+		p.fragments = scan.NewFragmentScan(p.pass)
+		fragments = &p.fragments.FragmentScan
+	}
+	if p.tables, err = mp4.ReadTables(packets, fragments); err == nil {
 		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
 		return p.tables.DescribePlainFile(packets), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
@@ -137,17 +155,15 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		p.data.EditedVideo = p.tables.BuildEditedVideo(description, &p.pages)
 		p.tables.MarkAudioGaps(description)
 		p.data.IsRetimed = p.tables.IsRetimed(description)
-		return cmp.Or(p.tables.CheckEditRates(description), p.findDistantCaptions())
+		return p.tables.CheckEditRates(description)
 	case description.IsMPEG():
-		if p.data.HasAllJumps = p.readsEveryPacket; !p.data.HasAllJumps {
-			description.Warnings = append(description.Warnings, mpeg.ListLayoutWarnings(p.source)...)
+		if p.data.HasAllJumps = p.facts != nil; !p.data.HasAllJumps {
+			description.Warnings = append(description.Warnings, mpeg.SamplingWarning)
 		}
 		return p.measureMPEGEnds(ctx)
 	case description.Format == media.FormatMatroska && p.metadata != nil:
 		p.data.Matroska, err = matroska.BuildIndex(p.metadata, container.NewReader(p.source), description, &p.pages)
-		if err == nil {
-			return cmp.Or(p.findLongCues(), p.markDisplacedAudio())
-		} else if !errors.Is(err, container.ErrUnsupported) {
+		if !errors.Is(err, container.ErrUnsupported) {
 			return err
 		}
 		p.logger.WarnContext(ctx, "cannot index the source", "error", err)
@@ -159,8 +175,9 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	if p.data.Passages == nil {
 		if err := p.indexSource(ctx); err != nil {
 			return nil, err
-		}
-		if err := p.refineVideo(ctx); err != nil {
+		} else if err := p.inspectPackets(ctx); err != nil {
+			return nil, err
+		} else if err := p.refineVideo(ctx); err != nil {
 			return nil, err
 		} else if err := p.checkVideoFrames(ctx); err != nil {
 			return nil, err

@@ -32,7 +32,7 @@ func (p *titleProbe) fitFrameGrid(ctx context.Context) (err error) {
 	}
 	// A complete probe of such a source follows the rules of a sampled one, so that both tend to give the same output.
 	isLarge := p.source.Size() > container.ReadBudgetBytes && !p.data.MP4.HasStream(video.Index) && p.data.EditedVideo == nil
-	video.HasSampledTimes = isLarge && !p.readsEveryPacket
+	video.HasSampledTimes = isLarge && p.facts == nil
 	if video.FrameTimes == nil && (!video.HasSampledTimes || video.MayExceedFrameRate && description.Format != media.FormatMPEGPS) {
 		if video.FrameTimes, err = p.readFrameTimes(ctx); err != nil {
 			return err

@@ -14,9 +14,16 @@ import (
 // scanMPEG reduces a transport or program stream to one program with a continuous clock, and adds its late streams.
 func (p *titleProbe) scanMPEG(ctx context.Context) error {
 	head := p.data.Description
+	var survey *mpeg.Survey
+	if p.needsAllPackets() {
+		if err := p.scanAllPackets(ctx, &p.data, p.pages, nil); err != nil {
+			return err
+		}
+		survey = p.facts.Survey
+	}
 	filter := mpeg.NewOutlierFilter(mpeg.SelectStreams(p.source, head.ProgramStreamIDs), head)
 	program := filter.OpenView()
-	layout, lateStreams, sampledIDs, err := mpeg.ScanLayout(program, head, p.readsEveryPacket)
+	layout, lateStreams, sampledIDs, err := mpeg.ScanLayout(program, head, survey)
 	if p.data.SampledStreamIDs = sampledIDs; err != nil {
 		return err
 	}

@@ -35,18 +35,19 @@ func (p *titleProbe) findPassages(ctx context.Context) (passages []container.Pas
 	case p.tables != nil:
 		passages = p.tables.ListPassages()
 	case p.metadata != nil:
-		passages, err = p.metadata.FindPassages(reader)
+		passages, err = p.findMatroskaPassages(ctx, reader)
 	case description.Format == "ogg":
-		passages, err = joined.FindOggPassages(reader)
+		passages, err = joined.FindOggPassages(reader, p.needsAllPackets())
 	case description.Format == "aac":
 		passages, err = joined.FindADTSPassages(reader)
 	case description.Format == media.FormatFLV:
-		passages, err = joined.FindFLVPassages(reader)
+		passages, err = joined.FindFLVPassages(reader, p.needsAllPackets())
 	case description.Format == media.FormatMPEGTS:
-		passages, programs, err = mpeg.FindPassages(content, description, p.readsEveryPacket)
-		if p.readsEveryPacket || content.Size() <= container.MaxScannedBytes {
-			programs = nil
+		var survey *mpeg.Survey
+		if p.facts != nil {
+			survey = p.facts.Survey
 		}
+		passages, programs, err = mpeg.FindPassages(content, description, survey)
 	}
 	return passages, programs, reader.IgnoreDamage(err)
 }
@@ -62,6 +63,9 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 	} else if count := len(slices.Concat(passages...)); count > maxPassageRangeCount {
 		return problem.Errorf(problem.UnsupportedMedia, "the timestamps or the streams of the source restart so often "+
 			"that it has %d pieces, expected at most %d: remux it", count, maxPassageRangeCount)
+	}
+	if err := p.finishPass(); err != nil {
+		return err
 	}
 	probes, errs := make([]*passageProbe, len(passages)), make([]error, len(passages))
 	var group errgroup.Group
@@ -96,6 +100,7 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 		return errs[0]
 	}
 	p.data.Description = describePassages(p.data.Passages)
+	p.data.IsComplete = p.readsEveryPacket || p.isSmall()
 	p.data.Description.Warnings = slices.Compact(warnings)
 	return nil
 }
@@ -113,7 +118,7 @@ func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage)
 	file := &reader.PassageFile{File: p.file, Ranges: ranges}
 	probed := &titleProbe{
 		runner: p.runner, logger: p.logger, source: source.NewReader(ctx, file), file: file,
-		data: reader.TitleData{Format: reader.TitleDataFormat}, readsEveryPacket: p.readsEveryPacket,
+		data: reader.TitleData{Format: reader.TitleDataFormat}, readsEveryPacket: p.readsEveryPacket, isPartial: true,
 	}
 	if err := classifyDescriptionError(probed.describeSource(ctx)); err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (f prefixFile) ReadSidecars(ctx context.Context) ([]source.Sidecar, error) 
 // probeReadablePrefix follows a probe that has failed with cause after the reads in failed.
 // It returns cause if no segment can play.
 func (e *Encoder) probeReadablePrefix(
-	ctx context.Context, title segment.TitleRef, failed *reader.UnreadRecorder, cause error,
+	ctx context.Context, title segment.TitleRef, failed *reader.UnreadRecorder, cause error, readsEveryPacket bool,
 ) (encoder.Probe, error) {
 	file := failed.File
 	for range maxPrefixProbeCount {
@@ -61,7 +61,7 @@ func (e *Encoder) probeReadablePrefix(
 		prefix := prefixFile{&reader.PassageFile{File: failed, Ranges: container.Passage{{End: gap.Start}}}}
 		p := &titleProbe{
 			runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, prefix), file: prefix,
-			data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames, readsEveryPacket: e.readsEveryPacket,
+			data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames, readsEveryPacket: readsEveryPacket, isPartial: true,
 		}
 		manifest, err := p.describePrefix(ctx, failed, gap, readErr)
 		if err == nil {
@@ -118,7 +118,7 @@ func (p *titleProbe) describePrefix(
 		stream.End = description.Origin + duration
 	}
 	description.Warnings = append(slices.Clone(warnings), fmt.Sprintf(warning, segment.GetStart(suffix.FirstIndex), readErr))
-	p.data.Description = description
+	p.data.Description, p.data.IsComplete = description, p.readsEveryPacket || file.Size() <= container.ReadBudgetBytes
 	return p.buildManifest(ctx, p.file)
 }
 

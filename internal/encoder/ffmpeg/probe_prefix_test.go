@@ -96,14 +96,16 @@ func TestAudioThatIsStoredAfterAMissingChunkIsNotPlayedAsSilence(t *testing.T) {
 
 func TestSegmentsAfterMissingChunksMatchTheIntactSource(t *testing.T) {
 	t.Parallel()
-	const seconds, x264Options = 80, "-c:v libx264 -preset superfast -sc_threshold 0 -b_strategy 0 -qp 4 "
+	const seconds, encoderOptions = 80, "-c:v libx264 -preset superfast -sc_threshold 0 -b_strategy 0 "
+	// Within the read budget, a keyframe after a missing chunk needs its own parameter sets.
+	const x264Options = encoderOptions + "-b:v 7M -maxrate 7M -bufsize 1M -x264-params filler=1 "
 	const openGOPOptions = x264Options + "-x264opts open-gop=1 "
 	for name, format := range map[string]signal{
 		"FLV":            {extension: "flv", options: x264Options + "-c:a mp3"},
 		"live Matroska":  {extension: "mkv", options: x264Options + "-c:a ac3 -live 1"},
 		"fragmented MP4": {extension: "mp4", options: x264Options + "-c:a ac3 -movflags frag_keyframe+delay_moov"},
 		"MPEG-4 in AVI":  {extension: "avi", options: "-c:v mpeg4 -q:v 1 -c:a pcm_s16le"},
-		"H.264 in AVI":   {extension: "avi", options: x264Options + "-c:a pcm_s16le"},
+		"H.264 in AVI":   {extension: "avi", options: encoderOptions + "-qp 4 -c:a pcm_s16le"},
 		"WMV":            {extension: "wmv", options: "-c:v wmv2 -q:v 1 -c:a pcm_s16le"},
 		// The filter adds the parameter sets to the only IDR picture, as the concat demuxer does.
 		"open GOPs in MP4": {extension: "mp4", options: openGOPOptions + "-c:a ac3"},

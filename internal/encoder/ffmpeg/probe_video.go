@@ -14,8 +14,6 @@ func (p *titleProbe) refineVideo(ctx context.Context) error {
 	}
 	if err := p.newScanner().CheckAVIIndex(ctx); err != nil {
 		return err
-	} else if err := p.scanInheritedSets(ctx); err != nil {
-		return err
 	}
 	if edited := p.data.EditedVideo; edited != nil {
 		_, index = edited.SelectEdit(*video, 0)

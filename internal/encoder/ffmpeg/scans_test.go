@@ -54,32 +54,23 @@ func (s *inlineScans) WaitForScan(ctx context.Context, need encoder.ScanNeed) ([
 		return nil, nil
 	}
 	s.scanCount++
-	return s.title.scanUntil(ctx, s.track, need)
+	return s.title.scanUntil(ctx, need)
 }
 
 // scanUntil returns the result of encoder.ScanControl.WaitForScan. Its reads do not count in file.readBytes.
-func (title *testTitle) scanUntil(ctx context.Context, track segment.Track, need encoder.ScanNeed) ([]encoder.ScanRecord, error) {
+func (title *testTitle) scanUntil(ctx context.Context, need encoder.ScanNeed) ([]encoder.ScanRecord, error) {
 	job, file := title.newJob(segment.TrackManifest, 0, 1), title.file
 	uncounted := &memoryFile{data: file.data, isEncrypted: file.isEncrypted, sparseReader: file.sparseReader, faultMargin: file.faultMargin}
 	uncounted.fault.Store(file.fault.Load())
 	job.File = uncounted
-	errCovered, audit := errors.New("the scan has covered the need"), title.encoder.Audit
-	if track.Kind() == segment.KindVideo && need.Kind == encoder.ScanPackets {
-		audit = title.encoder.AuditPackets
-	}
-	var scannedUntil time.Duration
-	err := audit(ctx, job, func(instant time.Duration) error {
-		if scannedUntil = instant; instant >= need.Until && track.Kind() == segment.KindVideo {
-			return errCovered
+	var records []encoder.ScanRecord
+	err := title.encoder.Scan(ctx, job, need.Kind, 0, need.Until, func(record encoder.ScanRecord) error {
+		if record.Start < need.Until && (record.Damage != "" || record.Findings != nil) {
+			records = append(records, record)
 		}
 		return nil
 	})
-	if problem.GetCode(err) == problem.SourceDamaged {
-		return []encoder.ScanRecord{{Kind: need.Kind, Start: scannedUntil, End: need.Until, Damage: err.Error()}}, nil
-	} else if errors.Is(err, errCovered) {
-		return nil, nil
-	}
-	return nil, err
+	return records, err
 }
 
 // buildFile returns the init segment and the one segment of job.

@@ -27,7 +27,9 @@ func TestSegmentsReadLittleOfTheSource(t *testing.T) {
 	} {
 		title := probeTitle(t, generateLargeSource(t, format.extension, format.options, 240))
 		require.InDelta(t, 240, title.Manifest.Duration.Seconds(), 0.1)
-		require.Less(t, title.file.readBytes.Swap(0), title.file.Size()/4, "probe of %v", format)
+		if readBytes := title.file.readBytes.Swap(0); format.options == "" { // The probe of a live recording reads all of it.
+			require.Less(t, readBytes, title.file.Size()/4, "probe of %v", format)
+		}
 		for _, track := range title.Manifest.Tracks {
 			_, err := title.encodeRun(t, track.Track, 77, 78)
 			require.NoError(t, err)

@@ -23,7 +23,7 @@ func TestTruncatedMP4HasTheSameDescription(t *testing.T) {
 	} {
 		data := generateFile(t, "mp4", "-stream_loop 70 -i %s -c copy %s", clip, options)
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
-		tables, err := mp4.ReadTables(container.NewReader(source))
+		tables, err := mp4.ReadTables(container.NewReader(source), nil)
 		require.NoError(t, err)
 		truncated := tables.TruncateTables(source)
 		require.Equal(t, options == negativeStartOptions+"-120", truncated == source, "only a late edit prevents it: %s", options)

@@ -69,8 +69,7 @@ func TestAudioSegmentNeedsThePacketsAfterIt(t *testing.T) {
 
 func TestRestoredChunkSupersedesTheProbeThatLackedIt(t *testing.T) {
 	t.Parallel()
-	title := newTestTitle(t, generateLargeSource(t, "mp4", "", 100))
-	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")))
+	title := newTestTitle(t, generateLargeSource(t, "mp4", "", 100)).loseMiddleChunk()
 	var err error
 	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)

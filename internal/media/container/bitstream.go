@@ -46,35 +46,56 @@ func MayChangeFormat(codec string, configuration, prefix []byte) bool {
 	return !isSupported || slices.ContainsFunc(units, func(unit []byte) bool { return !bytes.Contains(configuration, unit) })
 }
 
-// LacksSPS reports whether the keyframe that starts with prefix is H.264 or HEVC without an SPS of its own.
-func LacksSPS(codec string, configuration, prefix []byte) bool {
-	units, isSupported := listSPSUnits(codec, configuration, prefix)
-	return isSupported && len(units) == 0
-}
-
 func listSPSUnits(codec string, configuration, prefix []byte) (units [][]byte, isSupported bool) {
 	lengthFieldOffset, isSupported := map[string]int{"h264": 4, "hevc": 21}[codec]
 	if !isSupported || lengthFieldOffset >= len(configuration) {
 		return nil, false
 	}
 	for unit := range h264.ListUnits(prefix, int(configuration[lengthFieldOffset]&3)+1) {
-		if codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS ||
-			codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS {
-			units = append(units, bytes.TrimRight(unit, "\x00"))
+		if isSPS(codec, unit) {
+			units = append(units, h264.TrimPadding(unit))
 		}
 	}
 	return units, true
 }
 
-// sizeHeaders holds, by codec, the byte range of a keyframe that states its size and is otherwise constant.
-var sizeHeaders = map[string][2]int{"vp8": {3, 10}, "vp9": {0, 8}, "av1": {0, 12}, "mpeg1video": {0, 8}, "mpeg2video": {0, 8}}
+func isSPS(codec string, unit []byte) bool {
+	return codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS || codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS
+}
 
-// FindSizeHeader returns the bytes of keyframe that state its size, or nil if their position is unknown.
-func FindSizeHeader(codec string, configuration, keyframe []byte) []byte {
-	if units, _ := listSPSUnits(codec, configuration, keyframe); len(units) > 0 {
-		return slices.Concat(units...)
-	} else if bounds, isKnown := sizeHeaders[codec]; isKnown && len(keyframe) >= bounds[1] {
-		return keyframe[bounds[0]:bounds[1]]
+// sizeHeader locates the bytes of a keyframe that state its size and are otherwise constant. They follow one of signatures.
+type sizeHeader struct {
+	signatures []string
+	start, end int
+}
+
+// sizeHeaders is keyed by codec.
+var sizeHeaders = map[string]sizeHeader{
+	"vp8": {[]string{""}, 3, 10}, "vp9": {[]string{""}, 0, 8}, "av1": {[]string{""}, 0, 12},
+	"mpeg1video": {[]string{"\x00\x00\x01\xB3"}, 0, 4}, "mpeg2video": {[]string{"\x00\x00\x01\xB3"}, 0, 4},
+	"mpeg4": {[]string{"\x00\x00\x01\x20"}, 0, 11}, "vc1": {[]string{"\x00\x00\x01\x0F"}, 0, 7},
+	"mjpeg": {[]string{"\xFF\xC0\x00\x11\x08", "\xFF\xC0\x00\x0B\x08"}, 0, 4},
+}
+
+// HasSizeHeaders reports whether FindSizeHeader supports the codec.
+func (f PacketFormat) HasSizeHeaders() bool {
+	return HasNALUnits(f.Codec) || sizeHeaders[f.Codec].end > 0
+}
+
+// FindSizeHeader returns the bytes at the start of keyframe that state its size, or nil. NAL units need length prefixes.
+func (f PacketFormat) FindSizeHeader(keyframe []byte) (header []byte) {
+	if HasNALUnits(f.Codec) {
+		for unit := range h264.ListUnits(keyframe, f.LengthSize) {
+			if isSPS(f.Codec, unit) {
+				header = append(header, h264.TrimPadding(unit)...)
+			}
+		}
+		return header
+	}
+	for _, signature := range sizeHeaders[f.Codec].signatures {
+		if _, rest, isFound := bytes.Cut(keyframe, []byte(signature)); isFound {
+			return rest[min(sizeHeaders[f.Codec].start, len(rest)):min(sizeHeaders[f.Codec].end, len(rest))]
+		}
 	}
 	return nil
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/dimora/playhead/internal/media/h264"
 )
 
-// orientationType is the payload type of a display orientation SEI message.
-const orientationType = 47
+// OrientationType is the payload type of a display orientation SEI message.
+const OrientationType = 47
 
 // quarterTurns holds the anticlockwise rotations by 0, 90, 180 and 270 degrees.
 var quarterTurns = [4]media.Orientation{
@@ -25,7 +25,7 @@ var quarterTurns = [4]media.Orientation{
 	{IsFlippedHorizontally: true, IsFlippedVertically: true}, {IsTransposed: true, IsFlippedHorizontally: true},
 }
 
-// PacketFormat describes the packets of an H.264 or HEVC stream.
+// PacketFormat describes the packets of a video stream.
 type PacketFormat struct {
 	Codec string
 	// LengthSize is the size of the prefix of each NAL unit, or 0 for start codes.
@@ -42,7 +42,8 @@ func InferPacketFormat(description *media.Description) PacketFormat {
 	return format
 }
 
-func (f PacketFormat) listUnits(packet []byte) iter.Seq[[]byte] {
+// ListUnits iterates over the NAL units of packet.
+func (f PacketFormat) ListUnits(packet []byte) iter.Seq[[]byte] {
 	if f.LengthSize > 0 {
 		return h264.ListUnits(packet, f.LengthSize)
 	}
@@ -52,19 +53,19 @@ func (f PacketFormat) listUnits(packet []byte) iter.Seq[[]byte] {
 
 // findOrientation returns the orientation that the last display orientation message in packet states.
 func (f PacketFormat) findOrientation(packet []byte) (orientation media.Orientation, isPersistent, isFound bool) {
-	for unit := range f.listUnits(packet) {
+	for unit := range f.ListUnits(packet) {
 		var payload []byte
 		if f.Codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SEI {
 			payload = unit[1:]
 		} else if f.Codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SEI_PREFIX && len(unit) > 2 {
 			payload = unit[2:]
 		}
-		if bytes.IndexByte(payload, orientationType) < 0 {
+		if bytes.IndexByte(payload, OrientationType) < 0 {
 			continue
 		}
 		messages, _ := sei.ExtractSEIData(bytes.NewReader(h264.TrimPadding(payload))) // A damaged message has no effect.
 		for _, message := range messages {
-			if message.Type() == orientationType {
+			if message.Type() == OrientationType {
 				orientation, isPersistent, isFound = parseOrientation(message.Payload()), f.isPersistent(message.Payload()), true
 			}
 		}
@@ -99,7 +100,7 @@ func parseOrientation(payload []byte) media.Orientation {
 
 // startsSequence reports whether packet starts a coded video sequence, which ends the effect of all earlier messages.
 func (f PacketFormat) startsSequence(packet []byte) bool {
-	for unit := range f.listUnits(packet) {
+	for unit := range f.ListUnits(packet) {
 		if unitType := hevc.GetNaluType(unit[0]); f.Codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_IDR ||
 			f.Codec == "hevc" && unitType >= hevc.NALU_BLA_W_LP && unitType <= hevc.NALU_IDR_N_LP {
 			return true

@@ -6,13 +6,8 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-const (
-	// MaxScannedBytes is the size up to which a source is always read whole in search of passages.
-	MaxScannedBytes = 64 << 20
-	// SampleCount is the number of evenly spaced positions at which a larger source is checked for them.
-	SampleCount    = 32
-	signatureBytes = 1 << 20
-)
+// signatureBytes is the size of the largest read of FindSignature.
+const signatureBytes = 1 << 20
 
 // Passage holds the byte ranges that make up one of several recordings in a source, as a file of its own.
 type Passage []source.Range
@@ -61,7 +56,7 @@ func SplitAt(offsets []int64, size int64) (passages []Passage) {
 // the next contextBytes from there, unless the source has fewer, and rejects packet data that holds signature.
 func (r *Reader) FindSignature(start, end int64, signature []byte, contextBytes int, isValid func([]byte) bool) (int64, error) {
 	for offset, size := start, int64(PacketPrefixBytes); offset < end; offset, size = offset+size, min(4*size, signatureBytes) {
-		data, err := r.ReadAtMost(offset, size+int64(contextBytes))
+		data, err := r.ReadAtMost(offset, min(size, end-offset)+int64(contextBytes))
 		if err != nil {
 			return 0, err
 		}

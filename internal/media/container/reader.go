@@ -39,6 +39,11 @@ func NewSparseReader(source *io.SectionReader) *Reader {
 	return &Reader{source: source, aheadBytes: 2 * PacketPrefixBytes}
 }
 
+// NewHeaderReader is NewReader for the headers of consecutive packets, in a source whose reads cost little but their bytes.
+func NewHeaderReader(source *io.SectionReader) *Reader {
+	return &Reader{source: source, aheadBytes: 1 << 10}
+}
+
 // Size returns the length of the source in bytes.
 func (r *Reader) Size() int64 { return r.source.Size() }
 

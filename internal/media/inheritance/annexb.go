@@ -18,7 +18,7 @@ const StartCode = "\x00\x00\x01"
 func NewByteStream(codec string) *Stream {
 	switch codec {
 	case "h264":
-		return &Stream{parseKeys: parseH264Keys, marksKeyframe: marksH264Keyframe}
+		return &Stream{parseKeys: parseH264Keys, marksKeyframe: MarksH264Keyframe}
 	case "hevc":
 		return &Stream{parseKeys: parseHEVCKeys, marksKeyframe: marksHEVCKeyframe}
 	default:
@@ -41,8 +41,8 @@ func (s *Stream) SummarizeByteStream(data []byte) (packet Packet) {
 	return packet
 }
 
-// marksH264Keyframe is true for an IDR slice and for a recovery point.
-func marksH264Keyframe(data []byte) bool {
+// MarksH264Keyframe reports whether a NAL unit is an IDR slice or has a recovery point.
+func MarksH264Keyframe(data []byte) bool {
 	if unitType := avc.GetNaluType(data[0]); unitType != avc.NALU_SEI {
 		return unitType == avc.NALU_IDR
 	}

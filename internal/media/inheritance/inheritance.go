@@ -44,26 +44,26 @@ type Packet struct {
 	Time       time.Duration
 	IsKeyframe bool
 
-	units []unit
+	Units []unit
 }
 
 // HasSlice reports whether the summarized bytes reach the header of a slice.
 func (p Packet) HasSlice() bool {
-	return slices.ContainsFunc(p.units, func(parsed unit) bool { return parsed.key == noKey })
+	return slices.ContainsFunc(p.Units, func(parsed unit) bool { return parsed.Key == noKey })
 }
 
 // HasOtherSets reports whether the packet has a parameter set that is not among sets.
 func (p Packet) HasOtherSets(sets [][]byte) bool {
-	return slices.ContainsFunc(p.units, func(parsed unit) bool {
-		return parsed.key != noKey && !slices.ContainsFunc(sets, func(set []byte) bool { return bytes.Equal(set, parsed.data) })
+	return slices.ContainsFunc(p.Units, func(parsed unit) bool {
+		return parsed.Key != noKey && !slices.ContainsFunc(sets, func(set []byte) bool { return bytes.Equal(set, parsed.Data) })
 	})
 }
 
 // ListSets returns the parameter sets in the packet.
 func (p Packet) ListSets() (sets [][]byte) {
-	for _, parsed := range p.units {
-		if parsed.key != noKey {
-			sets = append(sets, parsed.data)
+	for _, parsed := range p.Units {
+		if parsed.Key != noKey {
+			sets = append(sets, parsed.Data)
 		}
 	}
 	return sets
@@ -73,21 +73,6 @@ func (p Packet) ListSets() (sets [][]byte) {
 func (p Packet) NeedsEarlierSets() bool {
 	p.IsKeyframe = true
 	return len(listGOPStarts(decoderState{}, []Packet{p})[0].neededKeys) > 0
-}
-
-// IsRedundantAfter reports whether FindChanges has the same result without the packet, if previous precedes it.
-func (p Packet) IsRedundantAfter(previous Packet) bool {
-	return !p.IsKeyframe && slices.EqualFunc(p.units, previous.units, func(a, b unit) bool {
-		return a.key == noKey && b.key == noKey && a.parent == b.parent
-	})
-}
-
-// RepeatsKeyframe reports whether both packets are keyframes with equal parameter sets, and slices that use the same ones.
-// FindChanges then has the same result without the packet, if previous precedes it and no change is known.
-func (p Packet) RepeatsKeyframe(previous Packet) bool {
-	return p.IsKeyframe && previous.IsKeyframe && slices.EqualFunc(p.units, previous.units, func(a, b unit) bool {
-		return a.key == b.key && a.parent == b.parent && bytes.Equal(a.data, b.data)
-	})
 }
 
 // SummarizePacket keeps no reference to payload, which can be incomplete.
@@ -101,9 +86,9 @@ func (s *Stream) SummarizePacket(payload []byte, instant time.Duration, isKeyfra
 
 func (s *Stream) addUnit(packet *Packet, data []byte) {
 	if key, parent := s.parseKeys(data); key != noKey {
-		packet.units = append(packet.units, unit{key: key, parent: parent, data: bytes.Clone(h264.TrimPadding(data))})
+		packet.Units = append(packet.Units, unit{Key: key, Parent: parent, Data: bytes.Clone(h264.TrimPadding(data))})
 	} else if parent != noKey {
-		packet.units = append(packet.units, unit{parent: parent})
+		packet.Units = append(packet.Units, unit{Parent: parent})
 	}
 }
 
@@ -115,7 +100,7 @@ func (s *Stream) newState(sets [][]byte) decoderState {
 	state := decoderState{}
 	for _, data := range slices.Concat(s.ConfiguredSets, sets) {
 		key, parent := s.parseKeys(data)
-		state[key] = unit{key: key, parent: parent, data: data}
+		state[key] = unit{Key: key, Parent: parent, Data: data}
 	}
 	return state
 }
@@ -123,7 +108,7 @@ func (s *Stream) newState(sets [][]byte) decoderState {
 // listSets puts each set after those that it can refer to.
 func (d decoderState) listSets() (sets [][]byte) {
 	for _, key := range slices.Sorted(maps.Keys(d)) {
-		sets = append(sets, d[key].data)
+		sets = append(sets, d[key].Data)
 	}
 	return sets
 }
@@ -143,12 +128,12 @@ func listGOPStarts(state decoderState, packets []Packet) (starts []gopStart) {
 		if packet.IsKeyframe {
 			starts = append(starts, gopStart{time: packet.Time, state: maps.Clone(state)})
 		}
-		for _, parsed := range packet.units {
-			if parsed.key != noKey {
-				state[parsed.key], settledCounts[parsed.key] = parsed, len(starts)
+		for _, parsed := range packet.Units {
+			if parsed.Key != noKey {
+				state[parsed.Key], settledCounts[parsed.Key] = parsed, len(starts)
 				continue
 			}
-			for key := parsed.parent; key != noKey; key = state[key].parent {
+			for key := parsed.Parent; key != noKey; key = state[key].Parent {
 				for ; settledCounts[key] < len(starts); settledCounts[key]++ {
 					start := &starts[settledCounts[key]]
 					start.neededKeys = append(start.neededKeys, key)
@@ -171,7 +156,7 @@ func (s *Stream) FindChanges(known Table, packets []Packet) (changes Table) {
 			latest = found
 		}
 		afterSeek := s.newState(latest.Sets)
-		differs := func(key setKey) bool { return !bytes.Equal(start.state[key].data, afterSeek[key].data) }
+		differs := func(key setKey) bool { return !bytes.Equal(start.state[key].Data, afterSeek[key].Data) }
 		if slices.ContainsFunc(start.neededKeys, differs) {
 			changes = append(changes, Change{Time: start.time, Sets: start.state.listSets()})
 		}

@@ -66,7 +66,14 @@ func TestChangesAreSufficientAndNecessary(t *testing.T) {
 		}
 		table := stream.FindChanges(nil, summaries)
 		require.True(t, isEverySeekRight(table))
-		require.Equal(t, table, stream.FindChanges(nil, slices.CompactFunc(slices.Clone(summaries), Packet.RepeatsKeyframe)))
+		merged, shortened := Log{}, Log{OmitsRepetitions: true}
+		for _, summary := range summaries {
+			merged.AddPacket(summary)
+			shortened.AddPacket(summary)
+		}
+		require.Equal(t, table, stream.FindChanges(nil, merged.GOPs))
+		require.True(t, isEverySeekRight(stream.FindChanges(nil, shortened.GOPs)))
+		require.Equal(t, table == nil, stream.FindChanges(nil, shortened.GOPs) == nil)
 		require.Empty(t, stream.FindChanges(table, summaries))
 		require.True(t, len(table) == 0 || !isEverySeekRight(table[:len(table)-1]))
 	})

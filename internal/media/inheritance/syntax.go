@@ -20,10 +20,10 @@ const (
 	ppsKey
 )
 
-// unit is a parameter set or, with noKey and without data, a slice. parent is the set that it refers to.
+// unit is a parameter set or, with noKey and without Data, a slice. Parent is the set that it refers to.
 type unit struct {
-	key, parent setKey
-	data        []byte
+	Key, Parent setKey
+	Data        []byte
 }
 
 // Stream is the codec and configuration of a video track. It is safe for concurrent use.

@@ -87,8 +87,25 @@ func (k Key) MatchesTag(message Message, digests []byte) bool {
 // Decrypt writes the plaintext of ciphertext, which starts at offset of the message with nonce. It authenticates
 // nothing. The two slices overlap entirely or not at all.
 func (k Key) Decrypt(plaintext, ciphertext, nonce []byte, offset int64) {
+	k.NewKeystream(nonce).Decrypt(plaintext, ciphertext, offset)
+}
+
+// Keystream decrypts many ranges of one message. It is safe for concurrent use.
+type Keystream struct {
+	block          cipher.Block
+	initialCounter [aes.BlockSize]byte
+}
+
+// NewKeystream returns the keystream of the message with nonce.
+func (k Key) NewKeystream(nonce []byte) Keystream {
 	counterBlock := k.computeTagMask(nonce)
 	k.block.Decrypt(counterBlock, counterBlock)
+	return Keystream{k.block, [aes.BlockSize]byte(counterBlock)}
+}
+
+// Decrypt is Key.Decrypt.
+func (k Keystream) Decrypt(plaintext, ciphertext []byte, offset int64) {
+	counterBlock := k.initialCounter[:]
 	counterBytes := counterBlock[aes.BlockSize-4:]
 	// GCM's counter wraps at 32 bits, whereas that of cipher.NewCTR carries.
 	counter, skippedBytes := binary.BigEndian.Uint32(counterBytes)+1+uint32(offset/aes.BlockSize), offset%aes.BlockSize

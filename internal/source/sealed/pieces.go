@@ -61,6 +61,7 @@ func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64
 	results, loaded := make([]sliceDigests, len(pieces)), make([]*cachedSlice, len(pieces))
 	var requests errgroup.Group
 	var authentic authenticChunk
+	var keystream gcmrange.Keystream
 	authenticate := sync.OnceValue(func() (err error) {
 		if err = requests.Wait(); err == nil {
 			authentic, err = verifyDigests(key, &chunk, results)
@@ -68,6 +69,7 @@ func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64
 		if err != nil {
 			return t.explainFailure(ctx, index, err)
 		}
+		keystream = key.NewKeystream(authentic.nonce)
 		group.record = t.locateRecords(index).appendEntry(group.record, authentic)
 		return nil
 	})
@@ -80,7 +82,7 @@ func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64
 			if !yield(sequential.Piece{
 				Range: source.Range{Start: start + piece.Start, End: start + piece.End}, UnitBytes: chunk.Size, Wait: authenticate,
 				Copy: func(buffer []byte, offset int64) {
-					key.Decrypt(buffer, loaded[number].ciphertext[offset:][:len(buffer)], authentic.nonce, piece.Start+offset)
+					keystream.Decrypt(buffer, loaded[number].ciphertext[offset:][:len(buffer)], piece.Start+offset)
 				},
 				Release: func() {
 					if loaded[number] != nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -95,53 +94,13 @@ func scanPackets(
 	})
 }
 
-// OrientationScan follows the display orientation messages in a copy of the video that has no timestamps.
-type OrientationScan struct {
-	// tracker has the ordinal of the latest keyframe in place of each timestamp, as a number of seconds.
-	tracker       container.OrientationTracker
-	keyframeCount int
-}
-
-// NewOrientationScan returns nil unless the video follows display orientation messages.
-func NewOrientationScan(video *media.Video) *OrientationScan {
-	if !video.FollowsOrientationMessages() {
-		return nil
-	}
-	return &OrientationScan{tracker: container.OrientationTracker{Default: video.Orientation}}
-}
-
-func (o *OrientationScan) addPicture(format container.PacketFormat, packet []byte, isKeyframe bool) {
-	if o == nil {
-		return
-	} else if isKeyframe {
-		o.keyframeCount++
-	}
-	o.tracker.Format = format
-	o.tracker.AddPacket(packet, time.Duration(o.keyframeCount-1)*time.Second, isKeyframe)
-}
-
-// FindInheritedOrientations returns media.Video.InheritedOrientations after ScanParameterSets has read every packet.
-// Only if that has an element does it read the source again, for the timestamps of the keyframes.
-func (s Scanner) FindInheritedOrientations(ctx context.Context) (media.OrientationTable, error) {
-	if s.Orientations == nil {
-		return nil, nil
-	}
-	table, video := s.Orientations.tracker.BuildInheritedTable(), s.Description.Video
-	if table == nil {
-		return nil, nil
-	}
-	var times []time.Duration
-	command := s.newStreamCommand(&video.Stream)
-	err := scanPackets(ctx, s.Runner, command, video, func(_ []byte, instant time.Duration, isKeyframe bool) {
+// ListKeyframeTimes reads the whole source, and returns the timestamps of the keyframes.
+func (s Scanner) ListKeyframeTimes(ctx context.Context) (times []time.Duration, _ error) {
+	video := s.Description.Video
+	err := scanPackets(ctx, s.Runner, s.newStreamCommand(&video.Stream), video, func(_ []byte, instant time.Duration, isKeyframe bool) {
 		if isKeyframe {
 			times = append(times, instant-video.DecoderDelay)
 		}
 	})
-	if err != nil || len(times) != s.Orientations.keyframeCount || !slices.IsSorted(times) {
-		return nil, err
-	}
-	for index := range table {
-		table[index].Time = times[table[index].Time/time.Second]
-	}
-	return table, nil
+	return times, err
 }

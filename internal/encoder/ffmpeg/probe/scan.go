@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 const (
@@ -46,12 +47,10 @@ type Scanner struct {
 	Runner      *process.Runner
 	Source      *io.SectionReader
 	Description *media.Description
-	// Orientations is optional.
-	Orientations *OrientationScan
 }
 
 func (s Scanner) isComplete() bool {
-	return s.IsSmall() || s.Description.Video.End <= s.Description.Video.Start
+	return s.Source.Size() <= container.ReadBudgetBytes || s.Description.Video.End <= s.Description.Video.Start
 }
 
 // formatIntervals returns ffprobe's read intervals for packetCount packets at each position.

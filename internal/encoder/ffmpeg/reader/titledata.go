@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/cea608"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
@@ -80,7 +81,7 @@ type TitleData struct {
 	// SidecarPages holds the page number of each sidecar's cues.
 	SidecarPages []uint32 `json:",omitempty" output:"-"`
 	// DistantCaptions is keyed by stream index. Only a full probe sets it.
-	DistantCaptions map[int]DistantCaptions `json:",omitempty"`
+	DistantCaptions map[int]cea608.Distant `json:",omitempty"`
 	// UnreadRanges holds ranges that the probe could not read, because their chunks were missing or damaged.
 	UnreadRanges []source.Range `json:",omitempty" output:"-"`
 	// Suffix is set if Passages omits such a range.

@@ -50,10 +50,11 @@ type flvSplitter struct {
 
 // FindFLVPassages splits a file wherever its timestamps restart or its codec configuration changes, which a seek would miss.
 // In each passage, a timestamp that disagrees with both of its neighbours is replaced. The result is nil for a regular file.
-func FindFLVPassages(reader *container.Reader) ([]container.Passage, error) {
+// Unless readsAll, it takes a file with an index for a regular one.
+func FindFLVPassages(reader *container.Reader, readsAll bool) ([]container.Passage, error) {
 	head, err := reader.ReadAtMost(0, indexSearchBytes)
 	// ffmpeg reads all of a file without an index anyway. A muxer that wrote one has seen the whole recording.
-	if err != nil || reader.Size() > container.MaxScannedBytes && bytes.Contains(head, []byte("filepositions")) {
+	if err != nil || !readsAll && bytes.Contains(head, []byte("filepositions")) {
 		return nil, err
 	}
 	s := &flvSplitter{reader: reader}

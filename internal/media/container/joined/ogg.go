@@ -34,9 +34,9 @@ func findPage(reader *container.Reader, start, end int64) (page oggPage, err err
 	return page, err
 }
 
-// FindOggPassages returns the links of a chained file, or nil.
-func FindOggPassages(reader *container.Reader) ([]container.Passage, error) {
-	if reader.Size() > container.MaxScannedBytes {
+// FindOggPassages returns the links of a chained file, or nil. Unless readsAll, it first samples the file.
+func FindOggPassages(reader *container.Reader, readsAll bool) ([]container.Passage, error) {
+	if !readsAll {
 		if isChained, err := sampleOggPages(reader); !isChained || err != nil {
 			return nil, err
 		}
@@ -53,6 +53,9 @@ func FindOggPassages(reader *container.Reader) ([]container.Passage, error) {
 	}
 }
 
+// sampleCount is the number of evenly spaced pages that sampleOggPages reads.
+const sampleCount = 32
+
 // sampleOggPages reports whether a sample of the pages has a stream that the first link lacks, or a falling sequence number.
 func sampleOggPages(reader *container.Reader) (isChained bool, _ error) {
 	sequences := map[uint32]uint32{}
@@ -63,8 +66,8 @@ func sampleOggPages(reader *container.Reader) (isChained bool, _ error) {
 		}
 		sequences[page.serial] = 0
 	}
-	for index := range int64(container.SampleCount) {
-		start := (reader.Size() - maxPageBytes) * (index + 1) / container.SampleCount
+	for index := range int64(sampleCount) {
+		start := (reader.Size() - maxPageBytes) * (index + 1) / sampleCount
 		page, err := findPage(reader, start, start+maxPageBytes)
 		if sequence, isKnown := sequences[page.serial]; err != nil {
 			return false, err

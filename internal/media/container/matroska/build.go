@@ -28,6 +28,8 @@ var streamTrackTypes = []int64{trackTypeVideo, trackTypeAudio, trackTypeSubtitle
 type Metadata struct {
 	segmentOffset, segmentEnd, firstCluster, fileSize int64
 	elements                                          map[uint64]element
+	// hasTrailingCues means that the seek head has led to cues after the clusters, so the recording is not truncated.
+	hasTrailingCues bool
 }
 
 // BuildIndex indexes the streams of description and sets their media.Stream.End.
@@ -35,11 +37,7 @@ type Metadata struct {
 func BuildIndex(
 	file *Metadata, reader *container.Reader, description *media.Description, pages *container.Pages,
 ) (_ *Index, err error) {
-	scale := cmp.Or(file.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)
-	index := &Index{
-		Timescale: container.Timescale(time.Second) / container.Timescale(scale), FirstCluster: file.firstCluster,
-		Tracks: map[int]Track{},
-	}
+	scale, index := int64(file.getTickDuration()), file.newIndex()
 	// Some muxers count the duration from the first timestamp.
 	if ticks := file.getDeclaredTicks(); ticks >= 1 && ticks < math.MaxInt64/2 {
 		index.DeclaredEnd = int64(ticks) + index.Timescale.ConvertToTicks(max(description.Start, 0))
@@ -130,9 +128,12 @@ func ReadMetadata(reader *container.Reader) (*Metadata, error) {
 			}
 		}
 	}
-	if err := file.readListedElements(reader); errors.Is(err, container.ErrUnsupported) {
+	hasLeadingCues := file.elements[idCues] != nil
+	err := file.readListedElements(reader)
+	if file.hasTrailingCues = !hasLeadingCues && file.elements[idCues] != nil; errors.Is(err, container.ErrUnsupported) {
 		// The seek head of a truncated recording points into the one that was appended to it.
-		if passages, searchErr := file.FindPassages(reader); passages == nil {
+		search := fileSearch{reader: reader, position: file.firstCluster}
+		if searchErr := search.advanceTo(reader.Size()); search.offsets == nil {
 			return nil, cmp.Or(searchErr, err)
 		}
 	} else if err != nil {

@@ -40,7 +40,7 @@ type Track struct {
 	EndOffset int64         `json:",omitempty" output:"-"`
 	PCM       *PCMTrack     `json:",omitempty"`
 	Subtitles SubtitleTrack `json:",omitzero"`
-	// IsDisplaced is the result of Index.FindDisplacedAudio.
+	// IsDisplaced means that a search must not take the absence of blocks for a gap: see Findings.
 	IsDisplaced bool `json:",omitempty"`
 }
 

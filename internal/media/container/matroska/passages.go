@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -15,10 +16,8 @@ import (
 const (
 	// ebmlHeaderBytes reaches the document type of any EBML header.
 	ebmlHeaderBytes = 64
-	// headBytes covers a first recording that has only one cluster.
-	headBytes = 6 << 20
-	// maxClusterReordering is the largest fall of the times of sampled clusters that causes no search for restarts.
-	maxClusterReordering = 2 * time.Second
+	// fileSearchBytes is the distance by which the search for EBML headers precedes the blocks of a scan.
+	fileSearchBytes = 1 << 20
 )
 
 var ebmlSignature = binary.BigEndian.AppendUint32(nil, idEBML)
@@ -27,145 +26,113 @@ func isEBMLHeader(data []byte) bool {
 	return bytes.HasPrefix(data, ebmlSignature) && (bytes.Contains(data, []byte("matroska")) || bytes.Contains(data, []byte("webm")))
 }
 
-// FindPassages returns the recordings that were joined in the source, or nil. It reads nothing of an ordinary file.
-func (m *Metadata) FindPassages(reader *container.Reader) ([]container.Passage, error) {
-	if m.segmentEnd <= reader.Size() {
-		return m.findFilesAfterSegment(reader)
+// IsLive reports whether the segment does not state its size.
+func (m *Metadata) IsLive() bool { return m.segmentEnd == unknownSize }
+
+// MayHideJoin reports whether only a PassageSearch can find the recordings that were joined in the source.
+// That is so for a live recording, and for one that may be truncated, because it does not end where it says.
+func (m *Metadata) MayHideJoin(reader *container.Reader) (bool, error) {
+	if m.IsLive() || m.hasTrailingCues || m.segmentEnd >= reader.Size() {
+		return m.IsLive() || m.segmentEnd > reader.Size() && !m.hasTrailingCues, nil
 	}
-	// A live recording does not state its size.
-	if mayRestart, err := m.mayRestart(reader); !mayRestart || err != nil {
-		return nil, err
-	}
-	if passages, err := findLaterFiles(reader, m.firstCluster); passages != nil || err != nil {
-		return passages, err
-	}
-	return m.findRestarts(reader)
+	following, err := reader.ReadAtMost(m.segmentEnd, ebmlHeaderBytes)
+	return err == nil && !isEBMLHeader(following), err
 }
 
-// findFilesAfterSegment is FindPassages for a declared size within the source. A truncated first file ends before that.
-func (m *Metadata) findFilesAfterSegment(reader *container.Reader) ([]container.Passage, error) {
-	start := m.segmentEnd
-	following, err := reader.ReadAtMost(start, ebmlHeaderBytes)
-	if err != nil {
-		return nil, err
-	} else if len(following) > 0 && !isEBMLHeader(following) {
-		if mayRestart, err := m.mayRestart(reader); err != nil {
-			return nil, err
-		} else if mayRestart {
-			start = m.firstCluster
-		}
-	}
-	return findLaterFiles(reader, start)
+// FindLaterFiles returns the recordings of a source for which MayHideJoin is false, or nil. It reads nothing of an ordinary file.
+func (m *Metadata) FindLaterFiles(reader *container.Reader) ([]container.Passage, error) {
+	search := fileSearch{reader: reader, position: m.segmentEnd}
+	err := search.advanceTo(reader.Size())
+	return container.SplitAt(search.offsets, reader.Size()), err
 }
 
-// findRestarts splits a segment at each keyframe of its first track that, like its successor, precedes the blocks before it.
-func (m *Metadata) findRestarts(reader *container.Reader) ([]container.Passage, error) {
-	entries, step := m.listStreamEntries(), int64(container.MaxTimestampStep/m.getTickDuration())
-	if len(entries) == 0 {
-		return nil, nil
+// fileSearch finds the EBML headers from position on.
+type fileSearch struct {
+	reader   *container.Reader
+	position int64
+	offsets  []int64
+}
+
+// advanceTo searches at least up to the offset end. It skips each segment that states its size.
+func (s *fileSearch) advanceTo(end int64) error {
+	for end = min(end, s.reader.Size()); s.position < end; {
+		offset, err := s.reader.FindSignature(s.position, end, ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
+		if s.position = offset; err != nil || offset == end {
+			return err
+		}
+		s.offsets, s.position = append(s.offsets, offset), offset+1
+		next, err := readHeader(s.reader, offset)
+		if err == nil {
+			next, err = readHeader(s.reader, next.getEnd())
+		}
+		if err == nil && next.getEnd() <= s.reader.Size() {
+			s.position = next.getEnd()
+		} else if err != nil && !errors.Is(err, container.ErrUnsupported) {
+			return err
+		}
 	}
-	var recent, restarts []container.Sample
-	ownNumber := entries[0].getInteger(idTrackNumber)
-	err := scanBlocks(reader, m.firstCluster, func(trackNumber int64, sample container.Sample) bool {
-		if trackNumber != ownNumber {
-			return true
+	return nil
+}
+
+// PassageSearch finds the recordings that were joined in a source, during a scan of all its blocks.
+type PassageSearch struct {
+	*Metadata
+	files fileSearch
+	// recent holds the latest blocks of the first stream. Each of restarts has the offset of the block
+	// before a keyframe that, like its successor, precedes the blocks before it, and a PTS between the two.
+	recent, restarts []container.Sample
+}
+
+// NewPassageSearch returns a search that reads each byte of reader after the header.
+func (m *Metadata) NewPassageSearch(reader *container.Reader) *PassageSearch {
+	return &PassageSearch{Metadata: m, files: fileSearch{reader: reader, position: m.firstCluster}}
+}
+
+// AddBlock takes the arguments of the visitor of Index.ScanBlocks.
+func (s *PassageSearch) AddBlock(streamIndex int, sample container.Sample) error {
+	if last := len(s.recent) - 1; streamIndex == 0 && last == 2*container.MaxReorderDistance {
+		first, limit := s.recent[last], max(s.recent[last].PTS, sample.PTS)+int64(container.MaxTimestampStep/s.getTickDuration())
+		isEarly := func(other container.Sample) bool { return other.PTS <= limit }
+		if first.IsKeyframe && !slices.ContainsFunc(s.recent[:last], isEarly) {
+			s.restarts = append(s.restarts, container.Sample{Offset: s.recent[last-1].Offset, PTS: limit})
 		}
-		if last := len(recent) - 1; last == 2*container.MaxReorderDistance {
-			first, limit := recent[last], max(recent[last].PTS, sample.PTS)+step
-			isEarly := func(other container.Sample) bool { return other.PTS <= limit }
-			if first.IsKeyframe && !slices.ContainsFunc(recent[:last], isEarly) {
-				restarts = append(restarts, container.Sample{Offset: recent[last-1].Offset, PTS: limit})
-			}
-			recent = recent[1:]
-		}
-		recent = append(recent, sample)
-		return true
-	})
+		s.recent = s.recent[1:]
+	}
+	if streamIndex == 0 {
+		s.recent = append(s.recent, sample)
+	}
+	if sample.Offset < s.files.position {
+		return nil
+	}
+	return s.files.advanceTo(sample.Offset + fileSearchBytes)
+}
+
+// ListPassages ends the search. It splits the source at each EBML header or, without one, at each restart. It can return nil.
+func (s *PassageSearch) ListPassages() ([]container.Passage, error) {
+	reader := s.files.reader
+	err := s.files.advanceTo(reader.Size())
+	if err != nil || s.files.offsets != nil || s.segmentEnd <= reader.Size() {
+		return container.SplitAt(s.files.offsets, reader.Size()), err
+	}
 	var offsets []int64
-	for _, restart := range restarts {
+	for _, restart := range s.restarts {
 		cluster := container.Sample{Offset: restart.Offset, PTS: math.MaxInt64}
-		for err == nil && cluster.PTS > restart.PTS && cluster.Offset < reader.Size() {
-			cluster, err = findLaterCluster(reader, cluster.Offset+1)
+		for cluster.PTS > restart.PTS && cluster.Offset < reader.Size() {
+			if cluster, err = findLaterCluster(reader, cluster.Offset+1); err != nil {
+				return nil, err
+			}
 		}
 		offsets = append(offsets, cluster.Offset)
 	}
-	if err != nil {
-		return nil, err
-	}
 	passages := container.SplitAt(offsets, reader.Size())
 	for index := 1; index < len(passages); index++ {
-		passages[index] = append(container.Passage{{End: m.firstCluster}}, passages[index]...)
+		passages[index] = append(container.Passage{{End: s.firstCluster}}, passages[index]...)
 	}
 	return passages, nil
 }
 
 func (m *Metadata) getTickDuration() time.Duration {
 	return max(time.Duration(cmp.Or(m.elements[idInfo].getInteger(idTimestampScale), defaultTimestampScale)), 1)
-}
-
-// findLaterFiles splits the source at each EBML header from start on.
-func findLaterFiles(reader *container.Reader, start int64) ([]container.Passage, error) {
-	var offsets []int64
-	for start < reader.Size() {
-		offset, err := reader.FindSignature(start, reader.Size(), ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
-		if err != nil || offset == reader.Size() {
-			return container.SplitAt(offsets, reader.Size()), err
-		}
-		offsets, start = append(offsets, offset), offset+1
-		fileHeader, err := readHeader(reader, offset)
-		if err != nil || fileHeader.getEnd() >= reader.Size() {
-			return nil, err
-		}
-		if segment, err := readHeader(reader, fileHeader.getEnd()); err != nil {
-			return nil, err
-		} else if segment.getEnd() <= reader.Size() {
-			start = segment.getEnd()
-		}
-	}
-	return container.SplitAt(offsets, reader.Size()), nil
-}
-
-// mayRestart reports whether the source is small, another file starts within its head, or the times of its sampled clusters fall.
-func (m *Metadata) mayRestart(reader *container.Reader) (bool, error) {
-	if reader.Size() <= container.MaxScannedBytes {
-		return true, nil
-	}
-	headEnd := min(m.firstCluster+headBytes, reader.Size())
-	if isJoined, err := hasEBMLHeader(reader, m.firstCluster, headEnd); isJoined || err != nil {
-		return true, err
-	}
-	// A restart shows if the recording before it is longer than the distance of the samples, so that distance grows with the offset.
-	last, err := (&Index{FirstCluster: m.firstCluster}).findClusterBefore(reader, reader.Size(), 0)
-	previous := container.Sample{Offset: m.firstCluster}
-	for offset, latest := m.firstCluster, int64(0); err == nil; {
-		var cluster container.Sample
-		if cluster, err = findLaterCluster(reader, offset); err != nil || cluster.Offset >= reader.Size() {
-			break
-		} else if time.Duration(latest-cluster.PTS)*m.getTickDuration() > maxClusterReordering {
-			return true, nil
-		}
-		// After a start with a high bit rate, another recording can reach the time of previous before the next sample.
-		elapsed := int64(float64(cluster.Offset-previous.Offset) / float64(max(last.Offset, 1)) * float64(last.PTS))
-		if time.Duration(previous.PTS-elapsed)*m.getTickDuration() <= maxClusterReordering {
-			start, end := max(previous.Offset, headEnd), min(cluster.Offset, container.MaxScannedBytes)
-			if isJoined, err := hasEBMLHeader(reader, start, end); isJoined || err != nil {
-				return true, err
-			}
-		}
-		previous = cluster
-		next := min(cluster.Offset+min(cluster.Offset/2, reader.Size()/container.SampleCount), last.Offset)
-		offset, latest = max(next, cluster.Offset+1), max(latest, cluster.PTS)
-	}
-	return false, err
-}
-
-// hasEBMLHeader reports whether a file starts between the offsets start and end.
-func hasEBMLHeader(reader *container.Reader, start, end int64) (bool, error) {
-	if start >= end {
-		return false, nil
-	}
-	offset, err := reader.FindSignature(start, end, ebmlSignature, ebmlHeaderBytes, isEBMLHeader)
-	return offset < end, err
 }
 
 // findLaterCluster is searchCluster up to the end of the source, with small first reads.

@@ -32,7 +32,7 @@ const (
 type SubtitleTrack struct {
 	// CuePage holds the time, duration and cluster offset of each block. It is nil if the muxer did not index them.
 	CuePage *uint32 `output:"-"`
-	// LongCues holds the blocks that a search without CuePage would miss, unless AwaitsLongCues: see Index.FindLongCues.
+	// LongCues holds the blocks that a search without CuePage would miss, unless AwaitsLongCues: see Findings.
 	LongCues       []container.Sample `json:",omitempty"`
 	AwaitsLongCues bool               `json:",omitempty" output:"-"`
 	// Compression is the ContentCompression element, or nil.

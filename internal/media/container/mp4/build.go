@@ -2,6 +2,7 @@ package mp4
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -61,6 +62,9 @@ type trackBuilder struct {
 	sampleCount, runBytes, peakRunBytes int64
 	// limit is zero if the track is too short to truncate.
 	limit tableLimit
+	// addedSamples holds the samples that a FragmentScan has not visited yet, if keepsAddedSamples.
+	addedSamples      []container.Sample
+	keepsAddedSamples bool
 }
 
 func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int64) {
@@ -76,7 +80,9 @@ func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int6
 	if b.sampleCount, b.runBytes = b.sampleCount+1, b.runBytes+sample.Size; b.sampleCount%peakSampleCount == 0 {
 		b.peakRunBytes, b.runBytes = max(b.peakRunBytes, b.runBytes), 0
 	}
-	b.encodeSample(sample)
+	if b.encodeSample(sample); b.keepsAddedSamples {
+		b.addedSamples = append(b.addedSamples, sample)
+	}
 }
 
 func (b *pageBuilder) encodeSample(sample container.Sample) {
@@ -109,17 +115,18 @@ type Tables struct {
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
-func ReadTables(reader *container.Reader) (*Tables, error) {
+// scan is optional.
+func ReadTables(reader *container.Reader, scan *FragmentScan) (*Tables, error) {
 	outliers := map[fragmentID]bool{}
-	tables, err := readBoxes(reader, outliers)
+	tables, err := readBoxes(reader, outliers, scan)
 	if err == nil && len(outliers) > 0 {
-		return readBoxes(reader, outliers)
+		return readBoxes(reader, outliers, nil)
 	}
 	return tables, err
 }
 
 // readBoxes ignores the decode time of each fragment in outliers, and adds those that it finds.
-func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables, error) {
+func readBoxes(reader *container.Reader, outliers map[fragmentID]bool, scan *FragmentScan) (*Tables, error) {
 	tables := Tables{fileSize: reader.Size(), outliers: outliers}
 	for offset, fragmentOffset := int64(0), int64(0); ; {
 		boxType, headerSize, size, err := readBoxHeader(reader, offset, fragmentOffset > 0)
@@ -143,6 +150,8 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables,
 			if tables.addMovie(payload); tables.movie.findBox("mvex") == nil {
 				tables.applyEditRates(offset + headerSize)
 				tables.closeOpenEdits(offset + headerSize)
+			} else {
+				reader = scan.startScan(&tables, reader)
 			}
 		case boxType == "ftyp" && tables.builders != nil:
 			tables.laterFiles = append(tables.laterFiles, laterFile{offset: offset, isSeparate: offset == tables.truncationOffset})
@@ -155,7 +164,7 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool) (*Tables,
 			tables.addFragment(payload, offset)
 			fragmentOffset = offset
 		}
-		if err != nil {
+		if err = cmp.Or(err, scan.visitAddedSamples()); err != nil {
 			return nil, err
 		}
 		if offset += size; boxType == "mdat" && tables.builders == nil {

@@ -108,5 +108,14 @@ func (e *EditedVideo) SelectEdit(video media.Video, index int) (*media.Video, In
 	if video.End, video.IsCut = edit.End, true; edit.IsDwell {
 		video.End = edit.Start + 2*media.TimestampPrecision
 	}
+	// The tables have the timestamps of the track.
+	shift := track.Timescale.ConvertToDuration(edit.Shift)
+	video.InheritedSets, video.InheritedOrientations = slices.Clone(video.InheritedSets), slices.Clone(video.InheritedOrientations)
+	for index := range video.InheritedSets {
+		video.InheritedSets[index].Time += shift - time.Nanosecond // The sum of two rounded times can be too high.
+	}
+	for index := range video.InheritedOrientations {
+		video.InheritedOrientations[index].Time += shift
+	}
 	return &video, Index{video.Index: track}
 }

@@ -47,7 +47,7 @@ func (t *Tables) separateLaterFile() {
 // findFileAfterTruncation returns the offset of a file that starts within the fragment at fragmentOffset,
 // after which invalidOffset has no box. Without one, it returns the size of the source.
 func (t *Tables) findFileAfterTruncation(reader *container.Reader, fragmentOffset, invalidOffset int64) (int64, error) {
-	end := min(invalidOffset+container.MaxScannedBytes, reader.Size())
+	end := min(invalidOffset+container.ReadBudgetBytes, reader.Size())
 	offset, err := findFileType(reader, fragmentOffset+wordBytes, end)
 	if err != nil {
 		return 0, err

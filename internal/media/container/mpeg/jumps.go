@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -21,7 +22,7 @@ var ErrMissedStream = fmt.Errorf("%w: an audio stream lies between the samples o
 // full scan would remove. source must have the spans of a sampled layout applied. Unless sampledIDs, a result
 // of ScanLayout, is nil, reads also fail with ErrMissedStream at the second packet of another audio stream.
 func WatchJumps(source *io.SectionReader, description *media.Description, sampledIDs []int64) *io.SectionReader {
-	if source.Size() <= maxFullScanBytes {
+	if source.Size() <= container.ReadBudgetBytes {
 		return source
 	}
 	watcher := &jumpWatcher{

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 // buildPackets returns one padded PES packet for each second in [startSecond, endSecond).
@@ -34,7 +35,7 @@ func TestWatchJumpsDistinguishesAPauseOfAdjacentVideoPackets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			data := slices.Concat(
 				buildPackets(audioID, 0, 20), buildPackets(videoID, 20, 21), buildPackets(videoID, 50, 51),
-				buildPackets(audioID, test.resumedAudioSecond, 70), make([]byte, maxFullScanBytes),
+				buildPackets(audioID, test.resumedAudioSecond, 70), make([]byte, container.ReadBudgetBytes),
 			)
 			source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 			if _, err := io.Copy(io.Discard, WatchJumps(source, description, nil)); !errors.Is(err, test.expected) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 // maxLateStreamCount bounds the searches and processes for streams that the start of a source lacks.
@@ -22,22 +23,36 @@ type LateStream struct {
 }
 
 func newLayoutSearch(source *io.SectionReader, description *media.Description) *search {
-	s := &search{source: source, isTransport: description.Format == media.FormatMPEGTS, firstOffsets: map[int64]int64{}}
+	return &search{
+		source: source, isTransport: description.Format == media.FormatMPEGTS, firstOffsets: map[int64]int64{},
+		ignoredIDs: listIgnoredIDs(description),
+	}
+}
+
+// listIgnoredIDs returns search.ignoredIDs.
+func listIgnoredIDs(description *media.Description) (ids []int64) {
 	for _, stream := range description.Listed {
 		if stream.Codec != "" && stream.Type != "video" && stream.Type != "audio" {
-			s.ignoredIDs = append(s.ignoredIDs, stream.ID)
+			ids = append(ids, stream.ID)
 		}
 	}
-	return s
+	return ids
 }
 
 // ScanLayout returns the layout of source, the streams that description lacks, and the IDs of all that it has seen.
-// It samples a source over maxFullScanBytes unless readsAll is set: see WatchJumps.
+// Without a survey, it samples the source: see WatchJumps.
 func ScanLayout(
-	source *io.SectionReader, description *media.Description, readsAll bool,
+	source *io.SectionReader, description *media.Description, survey *Survey,
 ) (layout Layout, lateStreams []LateStream, sampledIDs []int64, err error) {
 	s := newLayoutSearch(source, description)
-	s.readsAll = readsAll
+	if s.survey = survey; survey != nil {
+		for id, stream := range survey.streams {
+			s.firstOffsets[id] = stream.firstOffset
+		}
+		if !survey.needsLayout(description) {
+			return layout, nil, slices.Sorted(maps.Keys(s.firstOffsets)), nil
+		}
+	}
 	bounds, err := s.findSpans(description.Audio)
 	if len(bounds) == 0 || err != nil {
 		return layout, nil, nil, err
@@ -62,7 +77,7 @@ func ScanLayout(
 // An encoder's look-ahead can put all slides of a lecture in one short range, which the samples miss.
 func (s *search) findListedVideo(description *media.Description) error {
 	index := slices.IndexFunc(description.Listed, func(stream media.ListedStream) bool { return stream.Type == "video" })
-	if index < 0 || description.Video != nil {
+	if index < 0 || description.Video != nil || s.survey != nil {
 		return nil
 	}
 	for offset := int64(0); offset < min(s.source.Size(), maxVideoSearchBytes); offset += maxSearchBytes {
@@ -75,14 +90,9 @@ func (s *search) findListedVideo(description *media.Description) error {
 	return nil
 }
 
-// ListLayoutWarnings returns the elements of media.Description.Warnings for what ScanLayout can have missed.
-func ListLayoutWarnings(source *io.SectionReader) []string {
-	if source.Size() <= maxFullScanBytes {
-		return nil
-	}
-	return []string{fmt.Sprintf("an MPEG stream over %d MiB is only sampled, so a short audio stream "+
-		"or a jump of the timestamps can start a new version: remux the source to avoid that", maxFullScanBytes>>20)}
-}
+// SamplingWarning is the element of media.Description.Warnings for what ScanLayout can miss without a survey.
+var SamplingWarning = fmt.Sprintf("an MPEG stream over %d MiB is only sampled, so a short audio stream "+
+	"or a jump of the timestamps can start a new version: index the title to avoid that", container.ReadBudgetBytes>>20)
 
 // Simplify returns the part of the layout that a source without a late stream needs.
 func (l Layout) Simplify() Layout {
@@ -111,7 +121,7 @@ func (s *search) listCheckpoints(bounds []header) []Checkpoint {
 
 // findStreamStart bisects the source for an offset just before the first packet of a stream that was seen.
 func (s *search) findStreamStart(id int64) (int64, error) {
-	for low := int64(0); low < s.firstOffsets[id]; {
+	for low := int64(0); s.survey == nil && low < s.firstOffsets[id]; {
 		start := max(min((low+s.firstOffsets[id])/2, s.firstOffsets[id]-maxSearchBytes), low)
 		if _, _, err := s.readHeaders(max(start-transportPacketBytes, 0), start+maxSearchBytes+maxHeaderBytes); err != nil {
 			return 0, err

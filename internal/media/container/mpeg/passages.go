@@ -136,36 +136,45 @@ func mayBeMedia(streamType byte, descriptors []byte) bool {
 // passageSearch finds the offsets at which the streams of one program are replaced.
 type passageSearch struct {
 	source *io.SectionReader
+	// firstOffset is that of the program's first map.
+	firstOffset int64
 	// programs holds the streams of each passage so far, and offsets the start of each but the first.
 	programs []Program
 	offsets  []int64
 }
 
-// FindPassages splits a transport stream wherever the program that description plays moves a stream to another
-// PID or codec. It returns no passages for a regular source, but always their programs, unless the source has no map.
-// It samples a source over container.MaxScannedBytes unless readsAll is set: see WatchProgram.
-func FindPassages(
-	source *io.SectionReader, description *media.Description, readsAll bool,
-) ([]container.Passage, []Program, error) {
+// FindPassages splits a transport stream wherever the program that description plays moves a stream to another PID or
+// codec. It returns no passages for a regular source. Without a survey it samples the source, and also returns
+// the program of each passage, or of the source, unless that has no map: see WatchProgram.
+func FindPassages(source *io.SectionReader, description *media.Description, survey *Survey) ([]container.Passage, []Program, error) {
+	if survey != nil && survey.passages != nil {
+		return container.SplitAt(survey.passages.offsets, source.Size()), nil, nil
+	}
+	s, err := newPassageSearch(source, description)
+	if s == nil {
+		return nil, nil, err
+	}
+	err = s.sampleSource(s.firstOffset)
+	return container.SplitAt(s.offsets, source.Size()), s.programs, err
+}
+
+// newPassageSearch returns nil if the start of source has no map of the program that description plays.
+func newPassageSearch(source *io.SectionReader, description *media.Description) (*passageSearch, error) {
 	s, streamID := &passageSearch{source: source}, description.ListMediaStreams()[0].ID
 	head, err := s.readFirstMaps()
 	first := slices.IndexFunc(head, func(current programMap) bool {
 		return slices.ContainsFunc(current.Streams, func(stream uint32) bool { return int64(uint16(stream)) == streamID })
 	})
 	if first < 0 || err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	program := head[first].Program
 	isOtherProgram := func(other programMap) bool { return other.Number != program.Number }
 	if description.ProgramCount <= 1 && !slices.ContainsFunc(head, isOtherProgram) {
 		program.Number = 0
 	}
-	if s.programs = []Program{program}; readsAll || source.Size() <= container.MaxScannedBytes {
-		err = s.scanRange(head[first].offset, source.Size())
-	} else {
-		err = s.sampleSource(head[first].offset)
-	}
-	return container.SplitAt(s.offsets, source.Size()), s.programs, err
+	s.programs, s.firstOffset = []Program{program}, head[first].offset
+	return s, nil
 }
 
 func (s *passageSearch) readMaps(start, end int64) ([]programMap, error) {
@@ -197,13 +206,17 @@ func (s *passageSearch) scanRange(start, end int64) error {
 			return err
 		}
 		for _, current := range programMaps {
-			if s.isReplacement(current) {
-				current.Number = s.programs[0].Number
-				s.programs, s.offsets = append(s.programs, current.Program), append(s.offsets, current.offset)
-			}
+			s.addMap(current)
 		}
 	}
 	return nil
+}
+
+func (s *passageSearch) addMap(current programMap) {
+	if s.isReplacement(current) {
+		current.Number = s.programs[0].Number
+		s.programs, s.offsets = append(s.programs, current.Program), append(s.offsets, current.offset)
+	}
 }
 
 // findMap returns the program's first map after start, which has no streams if there is none nearby.

@@ -110,18 +110,23 @@ func (s *elementaryStream) parseFrames() []frame {
 		}
 		parser.addHeader(offset, s.data[offset+3], s.data[offset+4:])
 	}
-	timestamps := s.timestamps
-	for index := range parser.frames {
-		for current := &parser.frames[index]; len(timestamps) > 0 && timestamps[0].offset <= current.lastPictureStart; {
+	assignTimestamps(parser.frames, len(parser.frames), s.timestamps)
+	return parser.frames
+}
+
+// assignTimestamps gives the first count of frames their elements of timestamps, and returns the others.
+func assignTimestamps(frames []frame, count int, timestamps []packetTimestamp) []packetTimestamp {
+	for index := range count {
+		for current := &frames[index]; len(timestamps) > 0 && timestamps[0].offset <= current.lastPictureStart; {
 			if timestamps[0].offset <= current.start {
 				current.seconds, current.delaySeconds = timestamps[0].seconds, timestamps[0].delaySeconds
 			} else {
-				addAmbiguousTimestamp(parser.frames[index:], timestamps[0])
+				addAmbiguousTimestamp(frames[index:], timestamps[0])
 			}
 			timestamps = timestamps[1:]
 		}
 	}
-	return parser.frames
+	return timestamps
 }
 
 // addAmbiguousTimestamp handles a packet that starts within the headers or the first field of frames[0]. The standard gives

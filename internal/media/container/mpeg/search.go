@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 )
 
 const (
@@ -20,8 +21,6 @@ const (
 	maxSearchBytes = 2 << 20
 	// scanBytes is the size of a range that is scanned instead of bisected.
 	scanBytes = 512 << 10
-	// maxFullScanBytes is the size of a source that is scanned as a whole.
-	maxFullScanBytes = 64 << 20
 	// An outlier is one of the ranges whose durations deviate most from their sizes, and by a multiple of the median deviation.
 	maxOutlierCount = 4
 	outlierFactor   = 3
@@ -43,8 +42,8 @@ type search struct {
 	source      *io.SectionReader
 	isTransport bool
 	referenceID int64
-	// readsAll makes findSpans scan a source of any size.
-	readsAll bool
+	// survey, if set, makes findSpans scan each range in which it has an irregular header, and no other.
+	survey *Survey
 	// findsOnlyRestarts means that the reference is audio beside sparse video, so a forward jump can be a gap.
 	findsOnlyRestarts bool
 	ticksPerByte      float64
@@ -58,8 +57,8 @@ type search struct {
 	firstOffsets map[int64]int64
 }
 
-// findSpans sets spans, and returns evenly spaced headers of the reference stream. A small source
-// is scanned. In a larger one, ranges whose duration does not fit their size are bisected.
+// findSpans sets spans, and returns evenly spaced headers of the reference stream. Without
+// a survey, ranges whose duration does not fit their size are bisected.
 func (s *search) findSpans(audio []*media.Audio) (bounds []header, err error) {
 	_, headers, err := s.readHeaders(0, scanBytes)
 	if len(headers) == 0 {
@@ -172,19 +171,21 @@ func (s *search) isOtherStream(h header) bool { return h.id != s.referenceID }
 
 // bisectRange searches both halves of a range whose duration is implausible, and the less plausible half of an outlier.
 func (s *search) bisectRange(low, high header, isOutlier bool) error {
-	size := high.offset - low.offset
-	if size <= scanBytes || s.source.Size() <= maxFullScanBytes || s.readsAll && size <= maxInterleaveBytes {
+	size, isSurveyed := high.offset-low.offset, s.survey != nil
+	if isSurveyed && !s.survey.hasIrregularHeader(low.offset, high.offset) {
+		return nil
+	} else if size <= scanBytes || isSurveyed && size <= maxInterleaveBytes {
 		return s.scanRange(low, high)
 	}
 	actual, expected := measureDistance(low, high), s.estimateDistance(low, high)
 	isPlausible := !isOutlier && actual > expected/4 && actual < expected*3/2+maxForwardJump
-	if !s.readsAll && (isPlausible || s.bisectionCount >= maxBisectionCount) {
+	if !isSurveyed && (isPlausible || s.bisectionCount >= maxBisectionCount) {
 		return nil
 	}
 	s.bisectionCount++
 	headers, err := s.searchHeaders(low.offset+size/2, searchBytes)
 	switch {
-	case len(headers) == 0 && err == nil && s.readsAll && size <= maxFullScanBytes:
+	case len(headers) == 0 && err == nil && isSurveyed && size <= container.ReadBudgetBytes:
 		return s.scanRange(low, high)
 	case len(headers) == 0:
 		return err

@@ -28,34 +28,18 @@ var sequenceHeaders = map[string]sequenceHeader{
 }
 
 // FindChangedKeyframe returns a section of source around the first keyframe after offset, or nil if there is none nearby.
-// If isFiltered, it also returns nil if that keyframe has the sequence header of the first one.
-func FindChangedKeyframe(source *io.SectionReader, video *media.Video, offset int64, isFiltered bool) (*io.SectionReader, error) {
+// It also returns nil if that keyframe has the sequence header of the first one.
+func FindChangedKeyframe(source *io.SectionReader, video *media.Video, offset int64) (*io.SectionReader, error) {
 	_, first, err := findSequenceHeader(source, video.Codec, video.StartOffset)
 	if err != nil {
 		return nil, err
 	}
 	offset, current, err := findSequenceHeader(source, video.Codec, offset)
-	if err != nil || current == nil || isFiltered && bytes.Equal(current, first) {
+	if err != nil || current == nil || bytes.Equal(current, first) {
 		return nil, err
 	}
 	start := max(offset-scanBytes, 0) // The bytes before the keyframe hold the program tables.
 	return io.NewSectionReader(source, start, min(offset+maxKeyframeBytes, source.Size())-start), nil
-}
-
-// ListSequenceChanges reads all of source, and returns an offset just before each sequence header that occurs for the
-// second time. A single one can be the result of a transmission error.
-func ListSequenceChanges(source *io.SectionReader, video *media.Video) (offsets []int64, _ error) {
-	counts := map[string]int{}
-	for start := video.StartOffset; ; {
-		offset, header, err := findSequenceHeader(source, video.Codec, start)
-		if header == nil {
-			return offsets, err
-		}
-		if counts[string(header)]++; counts[string(header)] == 2 {
-			offsets = append(offsets, offset-int64(len(startCodePrefix)))
-		}
-		start = offset
-	}
 }
 
 // findSequenceHeader returns the offset and the first bytes of the first sequence header after start, or nil.

@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"slices"
 	"testing"
@@ -12,16 +11,41 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/mediatest"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-func (title *testTitle) runAudit(ctx context.Context, reportProgress func(time.Duration) error) error {
-	return title.encoder.Audit(ctx, title.newJob(segment.TrackManifest, 0, 1), reportProgress)
+// scanRange returns the records of a scan.
+func (title *testTitle) scanRange(
+	t *testing.T, kind encoder.ScanKind, start, end time.Duration,
+) (records []encoder.ScanRecord) {
+	job := title.newJob(segment.TrackManifest, 0, 1)
+	require.NoError(t, title.encoder.Scan(t.Context(), job, kind, start, end, func(record encoder.ScanRecord) error {
+		require.Equal(t, start, record.Start, "the records are consecutive")
+		records, start = append(records, record), record.End
+		return nil
+	}))
+	require.GreaterOrEqual(t, start, min(end, title.Manifest.Duration))
+	return records
 }
 
-func TestAuditTrustsNoUnreadChunkAndNoHint(t *testing.T) {
+// applyRecords returns the data of the probe with the findings of records.
+func (title *testTitle) applyRecords(t *testing.T, records []encoder.ScanRecord) reader.TitleData {
+	data, err := reader.DecodeTitleData(title.Manifest)
+	require.NoError(t, err)
+	pages := container.Pages(title.IndexPages)
+	_, err = scan.ApplyRecords(&data, records, pages.LoadPage)
+	require.NoError(t, err)
+	hasChanged, err := scan.ApplyRecords(&data, records, pages.LoadPage)
+	require.NoError(t, err)
+	require.False(t, hasChanged)
+	return data
+}
+
+func TestScanTrustsNoUnreadChunkAndNoHint(t *testing.T) {
 	t.Parallel()
 	const gopCount = 12
 	splice := mediatest.Splice{
@@ -29,27 +53,22 @@ func TestAuditTrustsNoUnreadChunkAndNoHint(t *testing.T) {
 	}
 	data := splice.Generate(t, "film.mp4")
 	title := probeTitle(t, data)
-	runAudit := func(hints []byte) (auditedUntil time.Duration, err error) {
+	scanHeads := func(hints []byte) []encoder.ScanRecord {
 		title.file.isEncrypted, title.file.sparseReader = true, io.NewSectionReader(bytes.NewReader(hints), 0, title.file.Size())
-		err = title.runAudit(t.Context(), func(instant time.Duration) error {
-			auditedUntil = instant
-			return nil
-		})
-		return auditedUntil, err
+		return title.scanRange(t, encoder.ScanKeyframes, 0, title.Manifest.Duration)
 	}
 	// The hints of a foreign chunk are noise. It holds the change.
 	foreign, middle := slices.Clone(data), len(data)/2
 	copy(foreign[middle-100<<10:], bytes.Repeat([]byte{0x65}, 200<<10))
-	_, err := runAudit(foreign)
-	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe, "a malformed hint is authenticated")
+	require.Len(t, title.applyRecords(t, scanHeads(foreign)).Description.Video.InheritedSets, 1, "a malformed hint is authenticated")
 
 	title.file.faultMargin = 100 << 10
 	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 1 is foreign")))
 	for _, hints := range [][]byte{foreign, data} {
-		auditedUntil, err := runAudit(hints)
-		require.ErrorContains(t, err, "chunk 1 is foreign")
-		require.NotErrorIs(t, err, encoder.ErrNeedsFullProbe)
-		require.InDelta(t, 5*segment.Duration, auditedUntil, float64(10*time.Millisecond))
+		records := scanHeads(hints)
+		require.Empty(t, title.applyRecords(t, records).Description.Video.InheritedSets)
+		require.Equal(t, []encoder.ScanRecord{{Start: 6 * segment.Duration, End: 7 * segment.Duration, Damage: "chunk 1 is foreign"}},
+			slices.DeleteFunc(records, func(record encoder.ScanRecord) bool { return record.Damage == "" }))
 	}
 }
 

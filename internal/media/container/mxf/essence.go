@@ -1,0 +1,63 @@
+// Package mxf reads the KLV packets of MXF files (SMPTE ST 377-1).
+package mxf
+
+import (
+	"bytes"
+
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/source"
+)
+
+const (
+	keyBytes = 16
+	// maxLengthBytes is the size of the longest BER length.
+	maxLengthBytes = 9
+)
+
+var (
+	labelPrefix = []byte{0x06, 0x0E, 0x2B, 0x34}
+	// essenceInfixes are bytes 8 to 11 of the key of an essence element: in the generic container, and as Avid writes it.
+	essenceInfixes = [][]byte{{0x0D, 0x01, 0x03, 0x01}, {0x0E, 0x04, 0x03, 0x01}}
+	// pictureItemTypes are byte 12 of that key, for the picture and the compound item.
+	pictureItemTypes = []byte{0x05, 0x15, 0x18}
+)
+
+func isPictureKey(key []byte) bool {
+	return key[4] == 0x01 && key[5] == 0x02 && bytes.IndexByte(pictureItemTypes, key[12]) >= 0 &&
+		(bytes.Equal(key[8:12], essenceInfixes[0]) || bytes.Equal(key[8:12], essenceInfixes[1]))
+}
+
+// parseLength returns the value of the BER length at the start of data, and its size, which is 0 if it is invalid.
+func parseLength(data []byte) (length int64, size int) {
+	if data[0] < 0x80 {
+		return int64(data[0]), 1
+	} else if size = 1 + int(data[0]&0x7F); size > len(data) || container.ParseUint(data[1:size]) >= 1<<62 {
+		return 0, 0
+	}
+	return int64(container.ParseUint(data[1:size])), size
+}
+
+// ScanVideo calls visit with the value of each picture element. Clip wrapping puts all frames into one.
+// After malformed bytes, it passes their range to visitGap, and resumes at the next picture element.
+func ScanVideo(reader *container.Reader, visit func(payload source.Range) error, visitGap func(source.Range)) error {
+	for offset := int64(0); offset+keyBytes < reader.Size(); {
+		data, err := reader.ReadAtMost(offset, keyBytes+maxLengthBytes)
+		if err != nil {
+			return err
+		}
+		length, size := parseLength(data[keyBytes:])
+		value := source.Range{Start: offset + keyBytes + int64(size)}
+		if value.End = min(value.Start+length, reader.Size()); size == 0 || !bytes.HasPrefix(data, labelPrefix) {
+			value.End, err = reader.FindSignature(offset+1, reader.Size(), labelPrefix, keyBytes, isPictureKey)
+			if offset > 0 && value.End < reader.Size() { // A run-in can precede the first partition.
+				visitGap(source.Range{Start: offset, End: value.End})
+			}
+		} else if isPictureKey(data) && value.Length() > 0 {
+			err = visit(value)
+		}
+		if offset = value.End; err != nil {
+			return err
+		}
+	}
+	return nil
+}
