@@ -101,7 +101,7 @@ func TestSegmentsAfterMissingChunksMatchTheIntactSource(t *testing.T) {
 	const x264Options = encoderOptions + "-b:v 7M -maxrate 7M -bufsize 1M -x264-params filler=1 "
 	const openGOPOptions = x264Options + "-x264opts open-gop=1 "
 	for name, format := range map[string]signal{
-		"FLV":            {extension: "flv", options: x264Options + "-c:a mp3"},
+		"FLV":            {extension: "flv", options: x264Options + "-r 25 -g 25 -c:a mp3"},
 		"live Matroska":  {extension: "mkv", options: x264Options + "-c:a ac3 -live 1"},
 		"fragmented MP4": {extension: "mp4", options: x264Options + "-c:a ac3 -movflags frag_keyframe+delay_moov"},
 		"MPEG-4 in AVI":  {extension: "avi", options: "-c:v mpeg4 -q:v 1 -c:a pcm_s16le"},
