@@ -179,6 +179,51 @@ paths:
         "204": {description: The session has no stated demand.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/jobs:
+    post:
+      operationId: createJob
+      summary: Start a durable index or warm job. Requires an operator token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobRequest"}}}
+      responses:
+        "202":
+          description: The job is stored, and continues without the client.
+          headers: {Location: {schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listJobs
+      summary: List the running jobs and the 20 that ended last, newest first. Requires an operator token.
+      responses:
+        "200":
+          description: The jobs, without results.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/jobs/{job_id}:
+    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getJob
+      summary: Get the progress of a job, and a page of its results. Requires an operator token.
+      parameters:
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+        - {name: limit, in: query, description: Values above 1000 count as 1000., schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: The job, with results and next_cursor. A page can be shorter than limit before the end.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelJob
+      summary: Cancel a job unless it has ended. Requires an operator token.
+      parameters: [{name: erase, in: query, description: Also deletes the job with its results., schema: {type: boolean}}]
+      responses:
+        "200":
+          description: The ended job.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -262,9 +307,63 @@ components:
           type: string
           enum: [
             invalid_request, invalid_demand, unauthorized, token_expired, forbidden, not_found, title_not_found,
-            track_not_found, segment_not_found, method_not_allowed, version_gone, precondition_failed,
+            track_not_found, segment_not_found, job_not_found, method_not_allowed, version_gone, precondition_failed,
             request_too_large, range_not_satisfiable, wrong_key, source_damaged, unsupported_media, internal,
             source_archived, source_unavailable, busy, store_full]
+
+    JobRequest:
+      type: object
+      required: [kind, titles]
+      properties:
+        id: {type: string, pattern: "^[0-9a-fA-F]{16}$", description: A random ID. A repeated request returns the job of the first.}
+        kind: {type: string, enum: [index, warm]}
+        titles: {type: array, minItems: 1, items: {type: string}, description: IDs of titles or directories. "/" is the whole source.}
+        exclude: {type: array, maxItems: 1000, items: {type: string}, description: Paths or patterns that directories omit.}
+        force: {type: boolean, description: "For index: reads indexed titles again."}
+        start_s: {type: number, minimum: 0, description: "For warm, as are the following."}
+        end_s: {type: number, minimum: 0, description: The default is the end of each title.}
+        renditions:
+          type: array
+          description: The default is the tracks of the default playlist.
+          items: {type: string, enum: [360p, 720p, 1080p, all]}
+        slow: {type: boolean, description: Selects the slow titles. The job indexes titles to find them.}
+        without_original: {type: boolean, description: "Selects the titles without an original. With slow, both sets."}
+
+    JobList:
+      type: object
+      required: [jobs]
+      properties: {jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}}
+
+    Job:
+      type: object
+      required: [id, kind, state, created_at, title_count, is_listed, result_count, status_counts]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [index, warm]}
+        state: {type: string, enum: [running, finished, cancelled], description: A finished job has a result for every title.}
+        first_title: {type: string}
+        detail: {type: string, description: What a running job waits for.}
+        created_at: {type: string, format: date-time}
+        title_count: {type: integer, description: It grows until is_listed.}
+        is_listed: {type: boolean}
+        result_count: {type: integer}
+        status_counts: {type: object, additionalProperties: {type: integer}}
+        segment_count: {type: integer, description: Of the titles that a warm job has started.}
+        ready_segment_count: {type: integer}
+        results:
+          type: array
+          description: One for each title, and for each directory that could not be listed, in the order of their completion.
+          items:
+            type: object
+            required: [id, name, status, detail, has_original, is_slow]
+            properties:
+              id: {type: string}
+              name: {type: string}
+              status: {type: string, enum: [ok, damaged, unsupported, failed, skipped], description: Only a warm job skips titles.}
+              detail: {type: string, description: Untrusted text.}
+              has_original: {type: boolean}
+              is_slow: {type: boolean, description: False for a title that is not indexed.}
+        next_cursor: {type: string, description: Empty once the job has ended and has no further result.}
 
     TitleList:
       type: object
@@ -283,13 +382,14 @@ components:
 
     Title:
       type: object
-      required: [id, name, version, duration_s, playlist_url, renditions, audio_tracks, subtitle_tracks]
+      required: [id, name, version, duration_s, playlist_url, renditions, audio_tracks, subtitle_tracks, is_indexed]
       properties:
         id: {type: string}
         name: {type: string}
         version: {$ref: "#/components/schemas/Version"}
         duration_s: {type: number}
         playlist_url: {type: string}
+        is_indexed: {type: boolean, description: "The whole source has been read and recorded, without finding damage."}
         renditions: {type: array, description: "Video tracks, lowest first.", items: {$ref: "#/components/schemas/Track"}}
         audio_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         subtitle_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}

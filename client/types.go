@@ -46,6 +46,8 @@ type Title struct {
 	SubtitleTracks []Track `json:"subtitle_tracks"`
 	// Original is nil if the video must be encoded.
 	Original *Original `json:"original,omitempty"`
+	// IsIndexed means that the whole source has been read and recorded, without finding damage.
+	IsIndexed bool `json:"is_indexed"`
 	// Warnings name the streams and subtitle files that have no track, each with its cause. They are untrusted text.
 	Warnings []string `json:"warnings,omitempty"`
 }

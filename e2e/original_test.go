@@ -136,7 +136,7 @@ func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
 	}
 	gatewayURL := startCluster(t, source, "--worker-slots", "2").Gateways[0]
 	// A stock player that switches to a cold rendition stalls for its encode, wherever the segments start.
-	runProgram(t, playheadPath, "warm", "--gateway", gatewayURL, "long-gop.mp4", "short-gop.mkv")
+	runProgram(t, playheadPath, "warm", "--gateway", gatewayURL, "--renditions=all", "long-gop.mp4", "short-gop.mkv")
 	require.NoError(t, newBrowserTest(t, "original", gatewayURL).Run())
 }
 

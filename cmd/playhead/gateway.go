@@ -54,6 +54,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
 	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
 		"addresses or networks of the proxies whose X-Forwarded-For header names the client")
+	flags.BoolVar(&config.RequiresIndex, "require-index", false, "index a title at its first play, and make its viewers wait")
 	flags.StringVar(&config.AccessLogPath, "access-log", "", "file that gets a JSON line for each request, or - for standard output")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "access-log"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))

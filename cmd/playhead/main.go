@@ -20,7 +20,8 @@ func main() {
 	cli.AddCommandGroup(root, "Run a cluster on one machine:", newUpCommand(roles))
 	cli.AddCommandGroup(root, "Run one node:", roles...)
 	cli.AddCommandGroup(root, "Operate a cluster:",
-		newStatusCommand(), newExplainCommand(), newWarmCommand(), newPurgeCommand(), newVerifyCommand(), newSizeCommand())
+		newStatusCommand(), newExplainCommand(), newIndexCommand(), newWarmCommand(), newJobsCommand(),
+		newPurgeCommand(), newVerifyCommand(), newSizeCommand())
 	cli.AddCommandGroup(root, "Encrypt titles and control access:",
 		newKeygenCommand(), newSealCommand(), newManifestCommand(), newOnboardCommand(), newRekeyCommand(),
 		newTokenCommand(), newCertsCommand())

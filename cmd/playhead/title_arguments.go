@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path"
@@ -71,9 +72,10 @@ func (p *titleParser) parseTitle(argument string, lookUp titleLookup) (string, e
 }
 
 func newSourceLookup(ctx context.Context, gateway *client.Client) titleLookup {
+	listingID := rand.Text()
 	return func(id string) (bool, error) {
 		name, _ := segment.DecodeTitleID(id) // parseTitle has validated it.
-		for _, options := range []client.ListOptions{{Name: name}, {Directory: name, Limit: 1}} {
+		for _, options := range []client.ListOptions{{Name: name}, {Directory: name, Limit: 1, ListingID: listingID}} {
 			page, err := gateway.ListTitles(ctx, options)
 			if err != nil || len(page.Titles)+len(page.Directories) > 0 {
 				return err == nil, err

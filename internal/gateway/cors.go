@@ -28,7 +28,7 @@ func allowOrigins(handler http.Handler, origins []string) http.Handler {
 	}
 	return cors.New(cors.Options{
 		AllowedOrigins: origins, MaxAge: preflightCacheSeconds, AllowedHeaders: []string{"*"},
-		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodDelete},
+		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodDelete},
 		ExposedHeaders: []string{"CMSD-Dynamic", "Content-Range", "ETag", "Repr-Digest", "Retry-After", "Server-Timing"},
 	}).Handler(handler)
 }

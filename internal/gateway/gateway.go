@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
+	"github.com/dimora/playhead/internal/gateway/prepare"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/sourcestate"
@@ -28,6 +29,7 @@ import (
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/scheduler/schedulerclient"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/worker/workerclient"
@@ -67,6 +69,9 @@ type Config struct {
 	CORSOrigins []string
 	// TrustedProxies lists the networks, in CIDR notation, whose X-Forwarded-For header names the client.
 	TrustedProxies []string
+	// RequiresIndex makes the first viewers of a title wait for a read of its whole source, so that no answer depends on unread
+	// bytes. It is off because that takes seconds for each GB. Turn it on once the archive is indexed: see journal/jobs.md.
+	RequiresIndex bool
 	// AccessLogPath is empty by default, because a line costs CPU and disk for every segment: see journal/health.md.
 	AccessLogPath string
 }
@@ -102,9 +107,13 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { paceCollector(componentContext, view.CountCacheBytes, sendBudget) })
 	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
 	components.Go(func() { workers.Run(componentContext) })
+	var failures prepare.Failures
 	router, table, err := startSessions(componentContext, &components, view, config.Store, schedulerclient.Config{
-		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnFailure: view.FailFetch,
-		OnWorkers: workers.SetWorkers,
+		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnWorkers: workers.SetWorkers,
+		OnFailure: func(key segment.Key, err error) {
+			view.FailFetch(key, err)
+			failures.ReportFailure(key, err)
+		},
 	})
 	if err != nil {
 		return err
@@ -122,23 +131,31 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })
 	defer startReports(router, monitor)()
 
+	api := httpapi.Config{
+		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
+		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
+		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex,
+		TitleIndex: titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8)),
+		Monitor:    monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
+	}
+	addJobs(componentContext, &api, config.Store, &failures)
+	components.Go(func() { api.Jobs.Run(componentContext) })
+	return serveAPI(ctx, n, config, api, newReadinessCheck(ctx, contacts, router, config.Store))
+}
+
+// serveAPI returns when ctx is done and the requests in progress have drained.
+func serveAPI(ctx context.Context, n *node.Node, config Config, api httpapi.Config, checkReadiness func() error) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.NewHandler())
 	n.RegisterHealthRoutes(mux)
-	httpapi.RegisterRoutes(mux, httpapi.Config{
-		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
-		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
-		SendBudget: sendBudget, Contacts: contacts,
-		TitleIndex: titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8)),
-		Monitor:    monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
-	})
+	httpapi.RegisterRoutes(mux, api)
 	listener, err := n.ListenHTTP(ctx, config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	n.SetReadinessCheck(newReadinessCheck(ctx, contacts, router, config.Store))
-	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", tokenKeys != nil)
-	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: table, tokenKeys: tokenKeys}
+	n.SetReadinessCheck(checkReadiness)
+	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", api.TokenKeys != nil)
+	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: api.Sessions, tokenKeys: api.TokenKeys}
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
 }
 

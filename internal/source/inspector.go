@@ -1,6 +1,12 @@
 package source
 
-import "context"
+import (
+	"context"
+	"errors"
+)
+
+// ErrEmptyDirectory is the cause for a directory that cannot be told from the mount point of a disk that was never mounted.
+var ErrEmptyDirectory = errors.New("the directory is empty, so it counts as not mounted")
 
 // ArchivedSidecarsSeparator follows, in a sidecar revision, the revision that the sidecars have while none is archived.
 const ArchivedSidecarsSeparator = "+"
@@ -37,7 +43,7 @@ type MountInspector interface {
 
 // DirectoryInspector is a Catalog that lists some inaccessible directories as empty.
 type DirectoryInspector interface {
-	// CheckDirectory fails with problem.SourceUnavailable if directory is one of them.
+	// CheckDirectory fails with problem.SourceUnavailable if directory is one of them, or with ErrEmptyDirectory.
 	CheckDirectory(ctx context.Context, directory string) error
 }
 

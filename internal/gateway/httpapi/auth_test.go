@@ -35,9 +35,13 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 			h.addOriginal()
 			url := strings.NewReplacer(
 				"{id}", filmID, "{version}", film.Version.String(), "{track}", "360p", "{file}", "0.m4s", "{session_id}", "s",
+				"{job_id}", jobID,
 			).Replace(route.path) + "?position_s=0&title=" + filmID
-			body := map[string]string{http.MethodPut: formatDemand(`"position_s": 0`)}[route.method]
+			body := map[string]string{
+				http.MethodPut: formatDemand(`"position_s": 0`), http.MethodPost: formatJob(`"kind": "index"`),
+			}[route.method]
 			playback, operator := h.mintToken(token.Grant{TitleID: filmID}), h.mintToken(token.Grant{IsOperator: true})
+			h.sendRequest(http.MethodPost, "/v1/jobs?token="+operator, formatJob(`"kind": "index"`))
 
 			response := h.sendRequest(route.method, url, body, "Authorization", "Bearer "+operator)
 			require.Less(h, response.Code, 300, url)
@@ -46,9 +50,9 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 			h.requireProblem(h.sendRequest(route.method, url, body), 401, "unauthorized")
 			h.requireProblem(h.sendRequest(http.MethodPost, url, ""), 401, "unauthorized")
 			h.requireProblem(h.sendRequest(route.method, url+"&token=A"+operator, body), 401, "unauthorized")
-			isForViewers := strings.Contains(route.path, "{")
+			isForViewers := strings.Contains(route.path, "{") && !strings.HasPrefix(route.path, "/v1/jobs")
 			require.Equal(h, isForViewers, h.sendRequest(route.method, url+"&token="+playback, body).Code < 300, url)
-			if route.method != http.MethodDelete {
+			if route.method != http.MethodDelete || !isForViewers {
 				foreign := h.mintToken(token.Grant{TitleID: "other"})
 				h.requireProblem(h.sendRequest(route.method, url+"&token="+foreign, body), 403, "forbidden")
 			}

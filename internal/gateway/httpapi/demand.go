@@ -40,7 +40,7 @@ func (s *server) putDemand(c *call) error {
 		closeAfterResponse(c.writer, c.request)
 		return c.writeJSON(NewDeferredResult(retryDelay))
 	}
-	title, manifest, err := s.resolveCurrentVersion(c)
+	title, manifest, err := s.resolvePlayableVersion(c)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (s *server) putDemand(c *call) error {
 	if result.Waiting.GetRetryDelay() > 0 {
 		closeAfterResponse(c.writer, c.request)
 	}
-	// warm exits on this value, whereas a player fetches the segments.
+	// A client that warms a title exits on this value, whereas a player fetches the segments.
 	isBackground := len(document.Windows) == 1 && document.Windows[0].Tier == client.TierBackground
 	if isBackground && s.View.MayBeRestored != nil && s.View.MayBeRestored() {
 		result.ReadyUntilSeconds = 0

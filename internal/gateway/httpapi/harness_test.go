@@ -94,6 +94,7 @@ func newHarness(t testing.TB, options ...func(*Config)) *harness {
 		option(&h.Config)
 	}
 	h.Titles = titles.NewResolver(sourcestate.Config{Catalog: h.Catalog, Profile: profile, View: view, Store: h.store})
+	h.addJobs()
 	RegisterRoutes(h.mux, h.Config)
 	var group sync.WaitGroup
 	group.Go(func() { view.Run(t.Context()) })

@@ -27,7 +27,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 	}
 	s.observePlaylist(c)
 	s.setSubtitleVersion(c, segment.TitleVersion{}) // The player starts again, with the current subtitles.
-	title, manifest, err := s.resolveAllTracks(c)
+	title, manifest, err := s.resolveAllTracks(c, s.resolvePlayableVersion)
 	if err != nil {
 		return err
 	}
@@ -69,6 +69,9 @@ func parseHeights(query url.Values) (heights playlist.Heights, _ error) {
 func (s *server) getMediaPlaylist(c *call) error {
 	key, err := parseTrackPath(c)
 	if err := cmp.Or(err, c.selectSession(c.query.Get("session"))); err != nil {
+		return err
+	}
+	if err := s.requireIndex(c); err != nil {
 		return err
 	}
 	manifest, track, err := s.findTrack(c, key)

@@ -26,6 +26,7 @@ const (
 	codeNotFound            problem.Code = "not_found"
 	codeTrackNotFound       problem.Code = "track_not_found"
 	codeSegmentNotFound     problem.Code = "segment_not_found"
+	codeJobNotFound         problem.Code = "job_not_found"
 	codeMethodNotAllowed    problem.Code = "method_not_allowed"
 	codePreconditionFailed  problem.Code = "precondition_failed"
 	codeRequestTooLarge     problem.Code = "request_too_large"
@@ -43,6 +44,7 @@ var statusByCode = map[problem.Code]int{
 	problem.TitleNotFound:     http.StatusNotFound,
 	codeTrackNotFound:         http.StatusNotFound,
 	codeSegmentNotFound:       http.StatusNotFound,
+	codeJobNotFound:           http.StatusNotFound,
 	codeMethodNotAllowed:      http.StatusMethodNotAllowed,
 	problem.VersionGone:       http.StatusGone,
 	codePreconditionFailed:    http.StatusPreconditionFailed,

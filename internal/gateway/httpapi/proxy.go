@@ -51,6 +51,9 @@ func (s *server) authorizeSegment(c *call) error {
 			return err
 		}
 	}
+	if err := s.requireIndex(c); err != nil {
+		return err
+	}
 	manifest, err := s.getManifest(c, c.version)
 	if err != nil {
 		return err

@@ -41,6 +41,9 @@ func (s *server) getSegment(c *call) error {
 	if err := s.requireStartedSession(c); err != nil {
 		return err
 	}
+	if err := s.requireIndex(c); err != nil {
+		return err
+	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()
 	object, err := s.fetchSegment(c, title, key)
@@ -152,6 +155,8 @@ func (s *server) demandSegments(c *call, readiness *storeview.Title, key segment
 func (s *server) getInitSegment(c *call) error {
 	key, err := parseTrackPath(c)
 	if err != nil {
+		return err
+	} else if err := s.requireIndex(c); err != nil {
 		return err
 	}
 	manifest, track, err := s.findTrack(c, key)

@@ -17,7 +17,9 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/delivery"
 	"github.com/dimora/playhead/internal/gateway/health"
+	"github.com/dimora/playhead/internal/gateway/jobs"
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/prepare"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -70,6 +72,10 @@ type Config struct {
 	Schedulers  Schedulers
 	Store       Store
 	Workers     delivery.Workers
+	Jobs        *jobs.Manager
+	Preparer    *prepare.Preparer
+	// RequiresIndex makes the viewers of a title wait until it has an index record.
+	RequiresIndex bool
 	Contacts
 	Monitor  *health.Monitor
 	Forecast *health.DiskForecast
@@ -122,6 +128,10 @@ var routes = []route{
 	{http.MethodGet, trackPath + "{file}", accessTitle, (*server).getSegment, false},
 	{http.MethodPut, "/v1/sessions/{session_id}/demand", accessAnyToken, (*server).putDemand, false},
 	{http.MethodDelete, "/v1/sessions/{session_id}", accessAnyToken, (*server).deleteSession, false},
+	{http.MethodPost, "/v1/jobs", accessOperator, (*server).createJob, false},
+	{http.MethodGet, "/v1/jobs", accessOperator, (*server).listJobs, false},
+	{http.MethodGet, "/v1/jobs/{job_id}", accessOperator, (*server).getJob, false},
+	{http.MethodDelete, "/v1/jobs/{job_id}", accessOperator, (*server).deleteJob, false},
 	{http.MethodGet, "/v1/status", accessOperator, (*server).getStatus, true},
 	{http.MethodGet, "/v1/explain", accessOperator, (*server).explainPosition, false},
 }
@@ -136,14 +146,18 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 		}),
 	}
 	s.registerMetrics()
+	routesByPath := map[string][]route{}
 	for _, route := range routes {
+		routesByPath[route.path] = append(routesByPath[route.path], route)
+	}
+	for path, candidates := range routesByPath {
 		var handler http.HandlerFunc = func(writer http.ResponseWriter, request *http.Request) {
-			s.serveRecorded(writer, request, func(c *call) error { return s.serveRoute(&route, c) })
+			s.serveRecorded(writer, request, func(c *call) error { return s.serveRoute(candidates, c) })
 		}
-		if route.isCompressed {
+		if candidates[0].isCompressed {
 			handler = gzhttp.GzipHandler(handler)
 		}
-		mux.Handle(route.path, handler)
+		mux.Handle(path, handler)
 	}
 	mux.HandleFunc("/v1/", func(writer http.ResponseWriter, request *http.Request) {
 		s.serveRecorded(writer, request, func(*call) error {
@@ -152,16 +166,32 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 	})
 }
 
-func (s *server) serveRoute(route *route, c *call) error {
+// selectRoute returns the one of candidates, the routes of the call's path, that has its method.
+func selectRoute(candidates []route, c *call) (*route, error) {
+	for offset := range candidates {
+		if method := candidates[offset].method; method == c.request.Method ||
+			method == http.MethodGet && c.request.Method == http.MethodHead {
+			return &candidates[offset], nil
+		}
+	}
+	var methods []string
+	for _, route := range candidates {
+		methods = append(methods, strings.Replace(route.method, http.MethodGet, "GET, HEAD", 1))
+	}
+	allowed := strings.Join(methods, ", ")
+	c.writer.Header().Set("Allow", allowed)
+	return nil, problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", c.request.Method, allowed)
+}
+
+func (s *server) serveRoute(candidates []route, c *call) error {
 	request := c.request
 	var err error
 	if c.grant, err = s.authenticator.verifyToken(findToken(request.Header, c.query)); err != nil {
 		return err
 	}
-	if request.Method != route.method && (request.Method != http.MethodHead || route.method != http.MethodGet) {
-		allowed := strings.Replace(route.method, http.MethodGet, "GET, HEAD", 1)
-		c.writer.Header().Set("Allow", allowed)
-		return problem.Errorf(codeMethodNotAllowed, "method is %.20s, expected %s", request.Method, allowed)
+	route, err := selectRoute(candidates, c)
+	if err != nil {
+		return err
 	}
 	if c.hasLastResort() && s.GetSchedulerContext().Err() != nil {
 		return ErrNoScheduler // The proxy keeps all requests of a session on one gateway.

@@ -91,7 +91,7 @@ func (s *server) describeGateway() client.GatewayStatus {
 }
 
 func (s *server) getTimeline(c *call) error {
-	title, manifest, err := s.resolveAllTracks(c)
+	title, manifest, err := s.resolveAllTracks(c, s.resolveCurrentVersion)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (s *server) explainPosition(c *call) error {
 	if err := c.selectTitle(c.query.Get("title")); err != nil {
 		return err
 	}
-	title, manifest, err := s.resolveAllTracks(c)
+	title, manifest, err := s.resolveAllTracks(c, s.resolveCurrentVersion)
 	if err != nil {
 		return err
 	}

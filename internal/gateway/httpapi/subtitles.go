@@ -14,10 +14,12 @@ import (
 // subtitleProbeTimeout bounds the time for which changed sidecars delay the start of a title.
 const subtitleProbeTimeout = 2500 * time.Millisecond
 
-// resolveAllTracks is resolveCurrentVersion, with the subtitle tracks of the title's current sidecars.
-func (s *server) resolveAllTracks(c *call) (segment.TitleRef, titles.Manifest, error) {
+// resolveAllTracks is resolve, with the subtitle tracks of the title's current sidecars.
+func (s *server) resolveAllTracks(
+	c *call, resolve func(*call) (segment.TitleRef, titles.Manifest, error),
+) (segment.TitleRef, titles.Manifest, error) {
 	waitForSidecars := s.Titles.RefreshSidecars(c.getContext(), c.titleID)
-	title, manifest, err := s.resolveCurrentVersion(c)
+	title, manifest, err := resolve(c)
 	if err != nil {
 		return title, manifest, err
 	}

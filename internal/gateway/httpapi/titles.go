@@ -19,21 +19,30 @@ import (
 )
 
 const (
-	defaultPageSize   = "100"
+	defaultPageSize   = 100
 	maxPageSize       = 1000
 	maxListingIDBytes = 64
 	// storeEventDelay is twice the interval of a store node's reports to a watcher.
 	storeEventDelay = 200 * time.Millisecond
 )
 
-func (s *server) listTitles(c *call) error {
-	limit, err := strconv.Atoi(cmp.Or(c.query.Get("limit"), defaultPageSize))
+// parseLimit returns the size of the page that the call requests.
+func parseLimit(c *call, defaultLimit int) (int, error) {
+	limit, err := strconv.Atoi(cmp.Or(c.query.Get("limit"), strconv.Itoa(defaultLimit)))
 	if err != nil || limit < 1 {
-		return problem.Errorf(codeInvalidRequest, "limit is %.40q, expected a positive integer", c.query.Get("limit"))
+		return 0, problem.Errorf(codeInvalidRequest, "limit is %.40q, expected a positive integer", c.query.Get("limit"))
+	}
+	return min(limit, maxPageSize), nil
+}
+
+func (s *server) listTitles(c *call) error {
+	limit, err := parseLimit(c, defaultPageSize)
+	if err != nil {
+		return err
 	}
 	query := titleindex.Query{
 		Directory: unescapeDirectory(c.query.Get("directory")), Text: c.query.Get("q"),
-		Cursor: c.query.Get("cursor"), Limit: min(limit, maxPageSize), ListingID: c.query.Get("listing_id"),
+		Cursor: c.query.Get("cursor"), Limit: limit, ListingID: c.query.Get("listing_id"),
 	}
 	var page titleindex.Page
 	switch name := c.query.Get("name"); {
@@ -85,7 +94,7 @@ func (s *server) getTitle(c *call) error {
 	if err != nil {
 		return err
 	}
-	title, manifest, err := s.resolveAllTracks(c)
+	title, manifest, err := s.resolveAllTracks(c, s.resolvePlayableVersion)
 	if err != nil {
 		return err
 	}
@@ -97,6 +106,7 @@ func (s *server) getTitle(c *call) error {
 		SubtitleTracks: s.describeTracks(title, manifest.Manifest, segment.KindSubtitles),
 		Original:       s.describeOriginal(title, manifest.Manifest),
 		Warnings:       manifest.Warnings,
+		IsIndexed:      s.isIndexed(c, title),
 	}
 	addPathPrefix(&document, prefix)
 	return c.writeJSON(document)

@@ -5,6 +5,7 @@ package titleindex
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -102,7 +103,9 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 	if err != nil {
 		return page, problem.Errorf(problem.TitleNotFound, "cursor %.80q is malformed", query.Cursor)
 	}
-	i.startRefresh()
+	if query.ListingID == "" || query.Text != "" {
+		i.startRefresh()
+	}
 	terms, directory := parseTerms(query.Text), strings.TrimPrefix(strings.Trim(query.Directory, "/")+"/", "/")
 	var list nameList
 	switch {
@@ -111,7 +114,10 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 	case query.ListingID == "":
 		list, err = i.getDirectory(directory).loadList(ctx)
 	default:
-		list, err = i.loadCompleteList(ctx, directory, query.ListingID)
+		startTime, _ := i.listingStartTimes.SetIfAbsent(strings.Clone(query.ListingID), time.Now())
+		if list, err = i.loadCompleteList(ctx, directory, startTime); errors.Is(err, source.ErrEmptyDirectory) {
+			err = nil
+		}
 	}
 	var names []string
 	for name := range list.iterateMatches(append(terms, term{text: []byte(foldText(directory))}), string(after)) {
@@ -128,8 +134,14 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 	return page, err
 }
 
-func (i *Index) loadCompleteList(ctx context.Context, directory, listingID string) (nameList, error) {
-	startTime, _ := i.listingStartTimes.SetIfAbsent(strings.Clone(listingID), time.Now())
+// ListEntries reads directory, and yields its entries that follow after. Paths are those of Catalog.ListDirectory.
+// It fails for a directory that is unreadable, or may be the mount point of a disk that is not mounted.
+func (i *Index) ListEntries(ctx context.Context, directory, after string) (iter.Seq[string], error) {
+	list, err := i.loadCompleteList(ctx, directory, time.Now())
+	return list.iterateMatches(nil, after), err
+}
+
+func (i *Index) loadCompleteList(ctx context.Context, directory string, startTime time.Time) (nameList, error) {
 	list, err := i.getDirectory(directory).loadListSince(ctx, startTime)
 	if inspector, isInspector := i.catalog.(source.DirectoryInspector); isInspector && err == nil {
 		err = inspector.CheckDirectory(ctx, directory)

@@ -1,14 +1,13 @@
 package archive
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/source"
 )
 
 func TestCheckDirectoryFailsForABareMountPoint(t *testing.T) {
@@ -19,12 +18,12 @@ func TestCheckDirectoryFailsForABareMountPoint(t *testing.T) {
 	for _, name := range []string{"onboarded/part-0.enc", "slides/week.pdf", "slides/README", "plain/01.srt"} {
 		f.writeObject(name, []byte("data"))
 	}
-	for _, name := range []string{"empty", "lost+found"} {
+	for _, name := range []string{"lost+found"} {
 		require.NoError(t, os.Mkdir(filepath.Join(f.config.Location, name), 0o700))
 	}
 	catalog, err := Open(f.config)
 	require.NoError(t, err)
-	for _, name := range []string{"", "plain", "slides", "empty", "lost+found", "missing"} {
+	for _, name := range []string{"", "plain", "slides", "lost+found", "missing"} {
 		require.NoError(t, catalog.CheckDirectory(t.Context(), name))
 	}
 	for _, name := range []string{"chunked", "onboarded"} {
@@ -37,9 +36,5 @@ func TestWarmListingFailsForADiskThatWasNeverMounted(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(f.config.Location, "disk"), 0o700))
 	catalog, err := Open(f.config)
 	require.NoError(t, err)
-	var symptom error
-	if catalog.CheckDirectory(t.Context(), "disk") == nil {
-		symptom = errors.New("the mount point passes as an empty directory")
-	}
-	knownbug.Expect(t, symptom)
+	require.ErrorIs(t, catalog.CheckDirectory(t.Context(), "disk"), source.ErrEmptyDirectory)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,12 +73,17 @@ func (c *Catalog) CheckDirectory(ctx context.Context, directory string) error {
 	if directory = strings.TrimSuffix(directory, "/"); directory != "" && !isVisiblePath(directory) {
 		return nil
 	}
+	var emptinessErr error
 	for _, inspector := range c.listDirectories() {
-		if err := inspector.CheckDirectory(ctx, directory); err != nil {
+		if err := inspector.CheckDirectory(ctx, directory); !errors.Is(err, source.ErrEmptyDirectory) && err != nil {
 			return err
+		} else if err != nil && inspector == c.sourceDirectory {
+			emptinessErr = err
+		} else if err != nil {
+			emptinessErr = cmp.Or(emptinessErr, fmt.Errorf("in --manifests, %w", err))
 		}
 	}
-	return c.checkBareMountPoint(ctx, directory)
+	return cmp.Or(c.checkBareMountPoint(ctx, directory), emptinessErr)
 }
 
 // checkBareMountPoint fails if the look-up of a title would: of one in the root, or of the one whose chunks directory holds.

@@ -98,12 +98,16 @@ func (s *directoryStore) checkDirectory(name string) error {
 		return err
 	}
 	defer root.Close()
+	isEmpty := false
 	directory, err := root.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if errors.Is(err, fs.ErrNotExist) && name != "." {
-		return s.checkDirectory(path.Dir(name))
+		if err := s.checkDirectory(path.Dir(name)); !errors.Is(err, source.ErrEmptyDirectory) {
+			return err
+		}
+		return nil
 	} else if err == nil {
 		defer directory.Close()
-		if mounts.WasUnmounted(s.resolveName(name).Path) && isEmptyDirectory(directory) {
+		if isEmpty = isEmptyDirectory(directory); isEmpty && mounts.WasUnmounted(s.resolveName(name).Path) {
 			return problem.Errorf(problem.SourceUnavailable, "directory %q is empty since its file system was unmounted", name)
 		}
 		err = unix.Fstatat(int(directory.Fd()), ".", new(unix.Stat_t), 0) // It needs the search permission.
@@ -111,6 +115,8 @@ func (s *directoryStore) checkDirectory(name string) error {
 	err = convertFileError(Object{Name: name}, err)
 	if problem.GetCode(err) == problem.TitleNotFound || path.Base(name) == lostAndFoundName {
 		return nil
+	} else if err == nil && isEmpty && name != "." {
+		return source.ErrEmptyDirectory
 	}
 	return err
 }

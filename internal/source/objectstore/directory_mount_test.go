@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 func TestRecreatedDirectoryDiffersFromUnmountedOne(t *testing.T) {
@@ -74,6 +75,8 @@ func TestCheckDirectoryFailsOnlyWithoutPermission(t *testing.T) {
 	for name, err := range errorsByName {
 		if strings.HasPrefix(name, "un") {
 			require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), name)
+		} else if name == "empty" {
+			require.ErrorIs(t, err, source.ErrEmptyDirectory)
 		} else {
 			require.NoError(t, err, name)
 		}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/dimora/playhead/internal/source"
 )
 
 // Traversal lists a store of OpenStrict for one Walk that must miss no object that a node can open.
@@ -24,14 +26,19 @@ type Traversal struct {
 
 // NewTraversal returns a Traversal that omits the paths that match one of excludedPatterns, as in path.Match.
 func NewTraversal(store Store, excludedPatterns []string) (*Traversal, error) {
-	traversal := &Traversal{store: store}
-	for _, pattern := range excludedPatterns {
+	patterns, err := CleanPatterns(excludedPatterns)
+	return &Traversal{store: store, excludedPatterns: patterns}, err
+}
+
+// CleanPatterns validates patterns, and returns them in the form that IsExcluded takes.
+func CleanPatterns(patterns []string) (cleaned []string, _ error) {
+	for _, pattern := range patterns {
 		if _, err := path.Match(pattern, ""); err != nil {
 			return nil, fmt.Errorf("excluded pattern %q: %w", pattern, err)
 		}
-		traversal.excludedPatterns = append(traversal.excludedPatterns, path.Clean(pattern))
+		cleaned = append(cleaned, path.Clean(pattern))
 	}
-	return traversal, nil
+	return cleaned, nil
 }
 
 // ListDirectory yields the visible entries of directory. It includes a link to a directory
@@ -51,13 +58,13 @@ func (t *Traversal) ListDirectory(ctx context.Context, directory string) iter.Se
 		if isEmpty && directory == "" {
 			yield(Entry{}, errors.New("the location is empty, so it counts as mistyped or not mounted"))
 		} else if isEmpty && t.RefusesEmptyDirectories && path.Base(directory) != lostAndFoundName {
-			yield(Entry{}, errors.New("the directory is empty, so it counts as not mounted"))
+			yield(Entry{}, source.ErrEmptyDirectory)
 		}
 	}
 }
 
 func (t *Traversal) selectEntry(directory string, entry Entry) (isSelected bool) {
-	if entry.IsHidden() || t.isExcluded(path.Join(directory, entry.Name)) {
+	if entry.IsHidden() || IsExcluded(t.excludedPatterns, path.Join(directory, entry.Name)) {
 		return false
 	} else if entry.LinkTarget == "" {
 		return true
@@ -69,8 +76,9 @@ func (t *Traversal) selectEntry(directory string, entry Entry) (isSelected bool)
 	return !isVisited
 }
 
-func (t *Traversal) isExcluded(name string) bool {
-	return slices.ContainsFunc(t.excludedPatterns, func(pattern string) bool {
+// IsExcluded reports whether name equals or matches one of patterns.
+func IsExcluded(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		isMatch, _ := path.Match(pattern, name)
 		return isMatch || pattern == name
 	})

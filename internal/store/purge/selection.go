@@ -288,5 +288,5 @@ func (s *Selection) expandDirectories(
 // isKeyCheckLog reports whether usage is that of a log of the cluster, which no selection includes.
 func isKeyCheckLog(usage *storepb.TitleUsage) bool {
 	title, err := segment.DecodeTitleVersion(usage.Title)
-	return err == nil && keycheck.IsLogTitle(title)
+	return err == nil && (keycheck.IsLogTitle(title) || title.HoldsJobs())
 }

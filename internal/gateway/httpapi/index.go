@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/titles"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// resolvePlayableVersion is resolveCurrentVersion. With RequiresIndex, it returns only a version that has an index record.
+func (s *server) resolvePlayableVersion(c *call) (segment.TitleRef, titles.Manifest, error) {
+	if !s.RequiresIndex {
+		return s.resolveCurrentVersion(c)
+	}
+	for c.getContext().Err() == nil {
+		title, manifest, err := s.resolveCurrentVersion(c)
+		if err != nil {
+			return title, manifest, err
+		}
+		if hasRecord, err := s.Preparer.HasIndexRecord(c.getContext(), title.ID, title.TitleVersion); hasRecord || err != nil {
+			return title, manifest, err
+		}
+		if err := s.waitForIndex(c, title); err != nil && problem.GetCode(err) != problem.VersionGone {
+			return title, manifest, err
+		}
+	}
+	return segment.TitleRef{}, titles.Manifest{}, context.Cause(c.getContext())
+}
+
+// requireIndex holds a request for an object of the call's version, with RequiresIndex, until its title has an index record.
+func (s *server) requireIndex(c *call) error {
+	if !s.RequiresIndex {
+		return nil
+	}
+	if hasRecord, err := s.Preparer.HasIndexRecord(c.getContext(), c.titleID, c.version); hasRecord || err != nil {
+		return err
+	}
+	// The call's version can be one that supplies subtitles to the current one.
+	_, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, c.version.Version)
+	if err == nil {
+		_, _, err = s.resolvePlayableVersion(c)
+	}
+	if err == nil {
+		_, err = s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, c.version.Version)
+	}
+	return err
+}
+
+func (s *server) waitForIndex(c *call, title segment.TitleRef) error {
+	// This reports the outage of a source, without which no pass can run.
+	if _, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, title.Version); err != nil {
+		return err
+	}
+	s.useViewer(c, func(time.Duration, *viewer.Viewer) {}) // A stock player is held for longer.
+	c.cancelAfter(s.GetSchedulerLinkContext(), ErrNoScheduler)
+	err := s.Sessions.HoldWithoutDemand(func() error { return s.Preparer.WaitForIndex(c.getContext(), title) })
+	return s.explainWorkerFailure(c, title.Version, err)
+}
+
+// isIndexed reports whether a pass has read the whole source of title.
+func (s *server) isIndexed(c *call, title segment.TitleRef) bool {
+	record, err := s.Preparer.ReadIndexRecord(c.getContext(), title)
+	return err == nil && record.Damage == ""
+}
