@@ -71,6 +71,7 @@ type Encoder struct {
 	headers        *transcode.HeaderCache
 	// remuxedTitles holds the read-only results of DecodeTitleData.
 	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], reader.TitleData]
+	findings      *findingsCache
 	// matroskaGaps lets only the first job in a gap of a track read all of it.
 	matroskaGaps *otter.Cache[segment.TitleVersion, *matroska.GapCache]
 }
@@ -93,7 +94,7 @@ func New(config Config) (*Encoder, error) {
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
 		copyLimits:     config.CopyLimits,
 		prefersQuality: config.PrefersQuality,
-		headers:        transcode.NewHeaderCache(), remuxedTitles: newRemuxedTitleCache(),
+		headers:        transcode.NewHeaderCache(), remuxedTitles: newRemuxedTitleCache(), findings: newFindingsCache(),
 		matroskaGaps: otter.Must(&otter.Options[segment.TitleVersion, *matroska.GapCache]{MaximumSize: maxGapCacheCount}),
 	}
 	// On a new virtual machine, the page faults of the first encode triple its time.
@@ -110,10 +111,22 @@ func New(config Config) (*Encoder, error) {
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
 	ctx = process.MarkConfidential(ctx, job.File.IsEncrypted())
+	if job.Manifest.FindTrack(job.Track).CopiesPackets {
+		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
+	}
 	return e.runDiagnosed(ctx, func() error {
-		return e.encodeJob(ctx, job, func(index uint32, data []byte) error {
-			job.Advance()
-			return emit(index, data)
+		data, err := reader.DecodeTitleData(job.Manifest)
+		if err != nil {
+			return err
+		}
+		return e.runGated(ctx, job, data, func(ctx context.Context, title *titleReader) error {
+			return e.encodeJob(ctx, job, title, func(index uint32, output []byte) error {
+				if err := title.gate.decidePublication(ctx); err != nil {
+					return err
+				}
+				job.Advance()
+				return emit(index, output)
+			})
 		})
 	})
 }
@@ -137,24 +150,13 @@ func (e *Encoder) probeSource(
 	return result, err
 }
 
-func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(index uint32, data []byte) error) error {
-	if job.Manifest.FindTrack(job.Track).CopiesPackets {
-		ctx = source.MarkDeferrable(ctx) // The video reads the same bytes, and takes longer.
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	data, err := reader.DecodeTitleData(job.Manifest)
-	if err == nil {
-		err = reader.CheckUnreadRanges(ctx, job.File, data.UnreadRanges)
-	}
-	if err != nil {
-		return err
-	}
-	job, suffixErr := data.LimitJob(job)
+func (e *Encoder) encodeJob(
+	ctx context.Context, job encoder.Job, title *titleReader, emit func(index uint32, data []byte) error,
+) (err error) {
+	job, suffixErr := title.Data.LimitJob(job)
 	if suffixErr != nil && job.Segments.IsEmpty() {
 		return suffixErr
 	}
-	title := newTitleReader(ctx, job, data, newPublishGate(job, &data), e.logger)
 	title.AdaptToRunner(e.runner)
 	if index := title.Data.Matroska; index != nil && job.Track.Kind() == segment.KindAudio {
 		index.Gaps, _ = e.matroskaGaps.SetIfAbsent(job.Title.TitleVersion, &matroska.GapCache{})
@@ -166,13 +168,7 @@ func (e *Encoder) encodeJob(ctx context.Context, job encoder.Job, emit func(inde
 	}
 	transcodeJob := &transcode.Job{
 		Job: job, Runner: e.runner, Origin: title.Data.Description.Origin, TryInputs: title.tryInputs,
-		Headers: e.headers, PrefersQuality: e.prefersQuality,
-		Emit: func(index uint32, output []byte) error {
-			if err := title.gate.decidePublication(ctx); err != nil {
-				return err
-			}
-			return emit(index, output)
-		},
+		Headers: e.headers, PrefersQuality: e.prefersQuality, Emit: emit,
 	}
 	if video := title.Data.Description.Video; video != nil && !video.HasAllSizes {
 		transcodeJob.LadderVideo = video

@@ -2,14 +2,12 @@ package ffmpeg
 
 import (
 	"context"
-	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -33,6 +31,8 @@ type publishGate struct {
 	job encoder.Job
 	// title is the result of reader.DecodeTitleData.
 	title *reader.TitleData
+	// findings holds the records whose findings the job knows.
+	findings []encoder.ScanRecord
 
 	mutex sync.Mutex
 	// Each of checks returns nil if the output can be published. It can add assumptions.
@@ -40,13 +40,8 @@ type publishGate struct {
 	assumptions []assumption
 	// The first scannedCount assumptions hold.
 	scannedCount int
-}
-
-func newPublishGate(job encoder.Job, title *reader.TitleData) *publishGate {
-	if job.Scans == nil {
-		return nil
-	}
-	return &publishGate{job: job, title: title}
+	// failure is the result of decidePublication once that has failed.
+	failure error
 }
 
 // addAssumption starts the scan for added, and holds all later output for it.
@@ -89,12 +84,18 @@ func (g *publishGate) startCheck(check func() error) {
 	g.checks = append(g.checks, waitForCheck)
 }
 
-// decidePublication precedes each output, and each report of damage. It waits until scans cover all assumptions,
-// and then returns nil to publish, or the refusal. Calls must not overlap.
+// decidePublication precedes each output, and each report of damage. It waits until scans cover all assumptions.
+// It then returns nil to publish, errNewFindings to repeat the job, or the refusal. Calls must not overlap.
 func (g *publishGate) decidePublication(ctx context.Context) error {
 	if g == nil {
 		return nil
+	} else if g.failure == nil {
+		g.failure = g.checkAssumptions(ctx)
 	}
+	return g.failure
+}
+
+func (g *publishGate) checkAssumptions(ctx context.Context) error {
 	g.mutex.Lock()
 	checks := g.checks
 	g.mutex.Unlock()
@@ -111,8 +112,7 @@ func (g *publishGate) decidePublication(ctx context.Context) error {
 		records, err := g.job.Scans.WaitForScan(ctx, current.ScanNeed)
 		if err != nil {
 			return err
-		}
-		if err := g.checkFindings(ctx, records); err != nil {
+		} else if err := g.addFindings(ctx, records); err != nil {
 			return err
 		}
 		for _, record := range records {
@@ -122,22 +122,6 @@ func (g *publishGate) decidePublication(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// checkFindings fails with encoder.ErrNeedsFullProbe if records hold a fact that the probe lacks.
-func (g *publishGate) checkFindings(ctx context.Context, records []encoder.ScanRecord) error {
-	if len(records) == 0 {
-		return nil
-	}
-	data, err := reader.DecodeTitleData(g.job.Manifest)
-	if err != nil {
-		return err
-	}
-	hasChanged, err := scan.ApplyRecords(&data, records, func(page uint32) ([]byte, error) { return g.job.LoadIndexPage(ctx, page) })
-	if hasChanged {
-		return fmt.Errorf("%w: a scan contradicts the probe", encoder.ErrNeedsFullProbe)
-	}
-	return err
 }
 
 func newUnreadChunkError(subject, cause string) error {

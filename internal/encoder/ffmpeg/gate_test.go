@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -49,11 +50,17 @@ func TestSeekPastAnUnreadKeyframeWithOtherSetsHasRightFrames(t *testing.T) {
 			t.Parallel()
 			splice := newSplice(name, repeatCount, overBudgetBytes)
 			title := probeWithCopies(t, newTestTitle(t, splice.Generate(t, name)))
+			file, _, err := title.buildSegment(t, segment.Track360p, 18)
+			if repeatCount > 0 && errors.Is(err, encoder.ErrNeedsFullProbe) {
+				file = title.playSegment(t, segment.Track360p, 18) // The title has needed a scan of every packet.
+			} else {
+				require.NoError(t, err)
+			}
+			require.True(t, splice.MatchesGOP(t, 18, file))
 			if title.Manifest.FindTrack(segment.TrackOriginal) != nil {
 				_, _, err := title.buildSegment(t, segment.TrackOriginal, 18)
 				require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
 			}
-			require.True(t, splice.MatchesGOP(t, 18, title.playSegment(t, segment.Track360p, 18)))
 
 			file, scans, err := title.indexSource(t).buildSegment(t, segment.Track360p, 17)
 			require.NoError(t, err)
@@ -121,7 +128,7 @@ func TestLinearPlayAndRebuildsNeedNoScan(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"h264.mp4", "h264.mkv"} {
 		title := probeWithCopies(t, newTestTitle(t, newOrdinarySplice(name, 0, overBudgetBytes).Generate(t, name)))
-		scans := &inlineScans{title: title, track: segment.Track360p}
+		scans := &inlineScans{title: title}
 		for index, track := range []segment.Track{
 			segment.Track360p, segment.Track360p, segment.TrackOriginal, segment.TrackOriginal, segment.Track360p,
 		} {
@@ -240,25 +247,33 @@ func TestOrdinaryLargeTitlePlaysPastAMissingChunk(t *testing.T) {
 	}
 }
 
-func TestChangeAfterAMissingChunkIsFound(t *testing.T) {
+func TestChangeAfterAMissingChunkEndsTheTrustInThatChunk(t *testing.T) {
 	t.Parallel()
 	splice := newSplice("h264.mp4", 0, overBudgetBytes)
 	splice.Start = 14
 	title := probeTitle(t, splice.Generate(t, "film.mp4")).loseMiddleChunk()
-	file, _, err := title.buildSegment(t, segment.Track360p, 18)
-	require.True(t, err != nil || splice.MatchesGOP(t, 18, file))
+	requireRefusal(t, title, segment.Track360p, 18)
 }
 
 func TestCompleteProbeRefusesSeeksPastAMissingChunk(t *testing.T) {
 	t.Parallel()
-	splice := lengthenSplice(newSplice("h264.mp4", 0, overBudgetBytes))
-	title := probeWithCopies(t, newTestTitle(t, splice.Generate(t, "film.mp4")).loseMiddleChunk()).indexSource(t)
-	require.True(t, splice.MatchesGOP(t, 2, title.playSegment(t, segment.Track360p, 2)))
-	requireRefusal(t, title, segment.Track360p, 100)
-	requireRefusal(t, title, segment.TrackOriginal, 100)
-	title.file.fault.Store(nil)
-	_, _, err := title.buildSegment(t, segment.Track360p, 100)
-	require.ErrorIs(t, err, segment.ErrSuperseded, "the chunk has returned")
+	for name, fillerBytes := range map[string]int{
+		"h264.indexed.mp4": overBudgetBytes, "h264.mp4": 7 << 20, "hevc.mkv": 7 << 20, "h264.flv": 7 << 20, "h264.avi": 7 << 20,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			splice := lengthenSplice(newSplice(name, 0, fillerBytes))
+			title := probeWithCopies(t, newTestTitle(t, splice.Generate(t, name)).loseMiddleChunk())
+			if fillerBytes == overBudgetBytes {
+				requireRefusal(t, title.indexSource(t), segment.TrackOriginal, 100)
+			}
+			require.True(t, splice.MatchesGOP(t, 2, title.playSegment(t, segment.Track360p, 2)))
+			requireRefusal(t, title, segment.Track360p, 100)
+			title.file.fault.Store(nil)
+			_, _, err := title.buildSegment(t, segment.Track360p, 100)
+			require.ErrorIs(t, err, segment.ErrSuperseded, "the chunk has returned")
+		})
+	}
 }
 
 func TestSeekPastAChangeInAMissingChunkOfALargeTitle(t *testing.T) {

@@ -14,7 +14,9 @@ import (
 var firstSubtitleTrack = segment.NewTrack(segment.KindSubtitles, 0)
 
 func (title *testTitle) playCues(t *testing.T, index int) string {
-	return string(title.playSegment(t, firstSubtitleTrack, index))
+	file, _, err := title.buildSegment(t, firstSubtitleTrack, index)
+	require.NoError(t, err)
+	return string(file)
 }
 
 func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
@@ -22,8 +24,8 @@ func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
 	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
 	const text = "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"
 	// The video has 11.5 MB for each second.
-	title := probeTitle(t, runFFmpeg(t, nil, "-f lavfi -i color=s=640x480:r=25:d=12 -i %s -c:v rawvideo -c:s copy -f matroska -",
-		writeTemporaryFile(t, "a.srt", []byte(text))))
+	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=25:d=12 -c:v rawvideo"))
+	title := probeTitle(t, mergeMatroska(t, "%s --cues 0:none %s", video, writeTemporaryFile(t, "a.srt", []byte(text))))
 	file, scans, err := title.buildSegment(t, firstSubtitleTrack, 0)
 	require.NoError(t, err)
 	require.Contains(t, string(file), longCue)
@@ -73,7 +75,7 @@ func TestLongPauseBetweenCaptionsScansOnlyEarlierPackets(t *testing.T) {
 func TestDisplacedShortMatroskaAudioWithoutATagIsNotSilent(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, removeDurationTags(generateDisplacedAudio(t, 450)))
-	require.Greater(t, slices.Max(decodeSamples(t, title.playSegment(t, firstAudioTrack, 195))), float32(0.05))
+	require.Greater(t, slices.Max(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 195))), float32(0.05))
 }
 
 func TestSilenceAfterShortMatroskaAudioWithoutATagNeedsEveryPacket(t *testing.T) {

@@ -127,7 +127,7 @@ func (title *testTitle) newJob(track segment.Track, start, end uint32) encoder.J
 	return encoder.Job{
 		Manifest: title.Manifest, File: title.file, Track: track, Segments: segment.Range{Start: start, End: end},
 		Threads:       cmp.Or(title.threadCount, 1+int(start%2)),
-		LoadIndexPage: title.LoadIndexPage, Scans: &inlineScans{title: title, track: track},
+		LoadIndexPage: title.LoadIndexPage, Scans: &inlineScans{title: title},
 	}
 }
 

@@ -45,20 +45,17 @@ func markRemuxReads(ctx context.Context) context.Context {
 }
 
 // Remux implements encoder.Encoder.
-func (e *Encoder) Remux(ctx context.Context, job encoder.Job) ([]byte, error) {
+func (e *Encoder) Remux(ctx context.Context, job encoder.Job) (built []byte, _ error) {
 	data, err := e.loadRemuxedTitle(ctx, job.Manifest)
-	if err == nil {
-		err = reader.CheckUnreadRanges(ctx, job.File, data.UnreadRanges)
-	}
 	if err != nil {
 		return nil, err
 	}
-	ctx = markRemuxReads(ctx)
-	title := newTitleReader(ctx, job, data, newPublishGate(job, &data), e.logger)
-	built, err := title.remuxSegment(job)
-	if err == nil {
-		err = title.gate.decidePublication(ctx)
-	}
+	err = e.runGated(markRemuxReads(ctx), job, data, func(ctx context.Context, title *titleReader) (err error) {
+		if built, err = title.remuxSegment(job); err != nil {
+			return err
+		}
+		return title.gate.decidePublication(ctx)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,6 @@ import (
 // inlineScans implements encoder.ScanControl. A wait that the added records do not cover runs a scan from time 0.
 type inlineScans struct {
 	title *testTitle
-	track segment.Track
 
 	mutex sync.Mutex
 	// frontier is the end of the added records that follow each other from time 0.

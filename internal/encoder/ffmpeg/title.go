@@ -63,7 +63,7 @@ func newTitleReader(
 		data.Matroska.OnSearchLimit = func(timeRange media.TimeRange) {
 			if timeRange.Kind == segment.KindAudio {
 				r.assumeSearchIsComplete("a gap in the audio", math.MaxInt64)
-			} else {
+			} else if data.Matroska.AwaitsLongCues() || r.probeGap != nil {
 				r.assumeSearchIsComplete("the subtitles", timeRange.End-data.Description.Origin)
 			}
 		}

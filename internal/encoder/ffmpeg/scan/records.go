@@ -282,6 +282,8 @@ func (m *mergedFindings) applyFindings(title Title) (hasChanged bool, err error)
 	var hasOtherCaptions, hasOtherSets bool
 	if hasOtherCaptions, err = m.captions.addDistantCaptions(title); err != nil || len(m.gops) == 0 {
 		return hasChanged || hasOtherCaptions, err
+	} else if !title.Data.Description.Video.AwaitsAudit {
+		return hasChanged || hasOtherCaptions, nil // The probe has read more than the records.
 	}
 	var packets []inheritance.Packet
 	for _, instant := range slices.Sorted(maps.Keys(m.gops)) {
