@@ -54,7 +54,6 @@ const (
 	ReadyOffByOne         Name = "ready-off-by-one"
 	PurgeOfAllTitles      Name = "purge-of-all-titles"
 	CommitBeforeUpload    Name = "commit-before-upload"
-	RestoreKeepsEpoch     Name = "restore-keeps-epoch"
 	URLIgnoresEpoch       Name = "url-ignores-epoch"
 )
 
@@ -73,6 +72,7 @@ const (
 	UnilateralLostDeclaration  Name = "unilateral-lost-declaration"
 	BarrierOfEarlierStart      Name = "barrier-of-earlier-start"
 	UncommittedEntryKeepsEpoch Name = "uncommitted-entry-keeps-epoch"
+	RestoreKeepsEpoch          Name = "restore-keeps-epoch"
 	LogWithoutHistory          Name = "log-without-history"
 )
 

@@ -88,7 +88,7 @@ func (s *server) newUnavailableFailure(cause any) *storepb.Response {
 func (s *server) newEntryResponse(entry model.Entry, err error) *storepb.Response {
 	switch {
 	case err == nil:
-		entry.Epochs.Last = s.index.GetState().Epochs.GetLatest()
+		entry = s.index.GetState().Epochs.LabelEntry(entry)
 		return &storepb.Response{Entry: entry.AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))}
 	case errors.Is(err, model.ErrNotFound):
 		return &storepb.Response{Code: storepb.Code_NOT_FOUND}

@@ -1,4 +1,4 @@
-# Open: a node that missed a restore and lost its index spreads abandoned log entries
+# A node that missed a restore and lost its index spread abandoned log entries
 
 - **Found by** a developer (a model), in the consensus simulation: seed 2744, one of 3,200 schedules. It was not tried on real processes.
 - **Symptom:** a recovering node, which had been removed, applied another entry 109 than the members.
@@ -7,5 +7,8 @@
   after it as committed. Node 2 then served them to the recovering node, and would apply them itself.
 - **Attempt, not kept:** a start discarded a compacted log whose index was lost. That passed seed 2744 and 600 other schedules. But a damaged index
   [is often found](../consensus-recovery.md) while another node rebuilds a lost disk. Two of three logs would then be lost, with the newest commits, which is
-  likelier and worse than this bug. A term does not identify an entry across a restore, so a fix needs a record of the history in the log. That was not tried.
-- **Test:** `TestAbandonedLogWithoutItsIndexIsNotApplied`, an expected failure.
+  likelier and worse than this bug. A term does not identify an entry across a restore, so a fix needs a record of the history in the log.
+- **Fix:** each write of the log carries the index's applied position, and the list of its history's spans when that has changed. An idle node writes it within 250 ms. A node compares
+  peers with the longer of the two histories. The last span alone would not do: the node that is ahead must judge a peer at any earlier index.
+- **Left:** a node that missed the restore, stopped within 250 ms of the backup's end and lost its index is compared only up to the backup.
+- **Test:** `TestScenarioAbandonedLogWithoutItsIndexIsNotApplied`. It replaces seed 2744, whose schedule any change of the protocol alters. With the planted bug `log-without-history` it reports the original symptom.

@@ -17,11 +17,12 @@ age files and chunks pay nothing.
 
 **Test.** `TestConcurrentPublishesOfKnownCopiesNeverBothBecomeVisible`.
 
-**Open.** `TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents` shows what remains, and is an expected failure.
+`TestPublishThatPausesWhileASecondCopyAppearsMixesNoContents` showed what remained.
 
 **Rejected attempt.** Publishes from a single copy also announced their reads. That test then showed no mix, but `TestTrustedOlderCopyIsOnlySampled`
 failed on the additional entries. Every plain file would pay up to one more commit and index entry for each publish. An announcement names no copy, so each
 worker on a shared file system would also read all blocks that the others have encoded before it publishes, which delays seeks. That delay was not measured.
 
-**Not tried.** Announcements that name their copy, or a commit that is conditional on the absence of the record of several copies. They change a stored
-format or a command of the replicated index.
+**Second fix.** A publish without an announcement commits only if the record of several copies is absent, which the index decides in the same command (store format 8).
+A second copy stores that record before it lists the entries, so it either finds the entry or makes its commit fail. The publisher then announces and tries again.
+The check after each publish lost its read of that record. Not tried: announcements that name their copy.

@@ -11,10 +11,10 @@ took part as such a restore.
 **Fix:** A notice carries the members' addresses, and a node ignores it if most of the nodes that both sides know are at
 other addresses. A removed node also gives no members to a new client.
 
-**Still open:** A backup whose members were all removed, started at their old addresses, is exactly a [partial
+**Fixed later:** A backup whose members were all removed, started at their old addresses, is exactly a [partial
 restore](two-stores-after-partial-restore.md). If it commits before the first notice arrives, the live nodes exit. Their
 data is intact, and their message now first says how to keep it. Notices are sent every 50 ms, and the copy waits 0.4 s for one, so this
-needs a live store that is paused or cut off. `restore_of_removed_nodes` in e2e/knownbugs shows it.
+needs a live store that is paused or cut off. `TestOnlyADeclaredRestoreOfRemovedNodesStopsTheLiveStore` shows that only `--restored` has that effect now.
 
 **Cost:** A client whose `--stores` names only removed nodes no longer starts through them.
 

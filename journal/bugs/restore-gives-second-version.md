@@ -1,4 +1,4 @@
-# Open: a restore gives later segments second versions
+# A restore gave later segments second versions
 
 **Found by** a review (by a model) of the documents.
 
@@ -20,4 +20,7 @@ second, they run on, serve a segment, stop, and restart on the disk images of T.
 encodes that segment again in the second run, or ends all URLs in the first, which is every power failure. A fix needs state outside the snapshots, or an
 encoder whose output never varies.
 
-**Test.** `restore_gives_second_version` in e2e/knownbugs.
+**Fix.** [Epochs in the URL](../restore-epochs.md). They disprove the claim about copies: the epoch ends all URLs' missing segments without selecting versions, and the keys stay.
+The proof about snapshots holds, so those need `--restored` or a client that has survived.
+
+**Tests.** e2e/restore_test.go.

@@ -13,4 +13,8 @@ correct case. The documented restore, which stops all nodes first, does not get 
 Evidence that the directories are copies does not help, because those of a correct restore are copies too. A new series for them would
 keep the two stores from sharing URLs, but not from both committing, and [that attempt](restore-gives-second-version.md) was undone.
 
-**Test:** `restore_of_removed_nodes` in e2e/knownbugs, which is expected to fail.
+**Fix of the harm:** Both still commit, but in different [epochs](../restore-epochs.md), so they share no URL of a new segment. The operator supplies the missing input:
+with `--restored` the live nodes exit at the first contact, and without it the copies do. The flag is stored with the epoch, so a later restart without it does not reverse the outcome.
+A backup inherits that mark, so the live nodes yield only to an epoch that they do not know.
+
+**Tests:** `TestOnlyADeclaredRestoreOfRemovedNodesStopsTheLiveStore`, `TestScenarioUndeclaredCopyOfRemovedNodesExits`.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,21 +57,26 @@ func Run(ctx context.Context, gateways []*client.Client, source history.Source, 
 	if err != nil {
 		return err
 	}
-	var receivedCount atomic.Int64
+	var received sync.Map
 	var group errgroup.Group
 	for index, gateway := range gateways {
-		group.Go(func() error { return auditGateway(ctx, gateway, shares[index], output, &receivedCount) })
+		group.Go(func() error { return auditGateway(ctx, gateway, shares[index], output, &received) })
 	}
 	waitErr := group.Wait()
+	var receivedCount int64
+	for range received.Range {
+		receivedCount++
+	}
 	readCount, err := sumStoreReads(ctx, gateways)
 	output.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Audit: &history.Audit{
-		ReceivedCount: receivedCount.Load(), StoreReadCount: max(readCount-initialReadCount, 0),
+		ReceivedCount: receivedCount, StoreReadCount: max(readCount-initialReadCount, 0),
 	}})
 	return cmp.Or(waitErr, err)
 }
 
+// auditGateway adds each stored object that it gets to received. The URLs of several epochs can share one.
 func auditGateway(
-	ctx context.Context, gateway *client.Client, segments []history.Segment, output *history.Writer, receivedCount *atomic.Int64,
+	ctx context.Context, gateway *client.Client, segments []history.Segment, output *history.Writer, received *sync.Map,
 ) error {
 	// hasFailed ends the audit early, because each unreadable segment takes 8 s.
 	var hasFailed atomic.Bool
@@ -84,7 +90,8 @@ func auditGateway(
 			event, _ := FetchSegment(ctx, gateway, id, history.ClientAudit)
 			output.WriteEvent(event)
 			if event.Fetch.Code == "" {
-				receivedCount.Add(1)
+				id.Version, _ = id.SplitVersion()
+				received.Store(id, nil)
 			} else if event.Fetch.Code != string(problem.VersionGone) {
 				hasFailed.Store(true)
 			}

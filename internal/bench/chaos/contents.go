@@ -78,13 +78,17 @@ func (i *injection) beginRestore(backupTime time.Time) {
 	i.affectedSegments = i.prober.drawReadySegments(i.random)
 }
 
-// restoreStore returns to the last backup, while the gateways, schedulers and workers keep running.
+// restoreStore copies the files of the last backup, while the gateways, schedulers and workers keep running.
 func restoreStore(i *injection) error {
 	i.beginRestore(i.backup.takenAt)
 	return i.restartStore(syscall.SIGTERM, func() error {
 		*i.cluster, i.backup.takenAt = i.backup.cluster, time.Now()
 		i.updatePeers(i.nodes)
-		return replaceDisks(slices.Concat(i.listNodes(launcher.RoleStore), i.lostNodes, i.spareNodes), i.backup.snapshots)
+		copies := map[*node]faultfs.Snapshot{}
+		for n, snapshot := range i.backup.snapshots {
+			copies[n] = snapshot.CopyFiles()
+		}
+		return replaceDisks(slices.Concat(i.listNodes(launcher.RoleStore), i.lostNodes, i.spareNodes), copies)
 	})
 }
 

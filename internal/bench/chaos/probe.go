@@ -183,7 +183,6 @@ func (p *prober) readBack(ctx context.Context, gateway *client.Client, id histor
 	switch digest := strings.Trim(response.Header.Get("ETag"), `"`); {
 	case err != nil || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusGone:
 	case response.StatusCode == http.StatusPartialContent && digest != event.Fetch.Digest:
-		// The checker knows whether a restore excuses the second version.
 		second := *event.Fetch
 		second.Gateway, second.Digest, second.WasCold = gateway.BaseURL, digest, false
 		p.history.WriteEvent(history.Event{Interval: history.NewIntervalSince(start), Fetch: &second})

@@ -74,6 +74,7 @@ var scenarios = map[string]scenario{
 	"hung-source":        {planRounds: planHungSource, drawsEncoder: true, hasSourceDisk: true},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
 	"purge":              {planRounds: planPurge, duration: 10 * time.Second},
+	"restore":            {planRounds: planRestores, duration: 20 * time.Second},
 	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
 	"declare-lost":       {planRounds: planLostNodes, duration: 25 * time.Second},
 	"paused-worker":      {planRounds: planWorkerPauses, duration: 90 * time.Second, cost: time.Second, workerCount: 9},
@@ -196,6 +197,14 @@ func planGrowth(config Config, _ *rand.Rand) []round {
 
 func planLostNodes(_ Config, random *rand.Rand) (rounds []round) {
 	for _, kind := range []string{"declare-lost", "return", "declare-lost"} {
+		rounds = append(rounds, newOperatorRound(kind, random))
+	}
+	return rounds
+}
+
+// planRestores restores one backup twice, and then a backup of the restored store.
+func planRestores(_ Config, random *rand.Rand) (rounds []round) {
+	for _, kind := range []string{"backup", "restore", "restore", "backup", "restore"} {
 		rounds = append(rounds, newOperatorRound(kind, random))
 	}
 	return rounds

@@ -77,7 +77,7 @@ type checker struct {
 	Result
 	start, scoreStart float64
 	pages             map[pageKey]*segmentPage
-	firstDigests      map[digestKey]string
+	firstDigests      map[history.Segment]string
 	withdrawals       history.Withdrawals
 	outages           []*history.Event
 	samples           []*history.Event
@@ -93,7 +93,7 @@ type checker struct {
 func Check(source history.Source) (*Result, error) {
 	c := &checker{
 		Result: Result{Verdicts: map[string]*Verdict{}, Counters: map[string]float64{}}, start: math.Inf(1),
-		pages: map[pageKey]*segmentPage{}, longWaits: map[waitID]float64{}, firstDigests: map[digestKey]string{},
+		pages: map[pageKey]*segmentPage{}, longWaits: map[waitID]float64{}, firstDigests: map[history.Segment]string{},
 	}
 	for _, promise := range Promises {
 		c.Verdicts[promise] = &Verdict{}

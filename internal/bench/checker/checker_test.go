@@ -186,9 +186,19 @@ func TestPurgeDoesNotExcuseTheNextGeneration(t *testing.T) {
 	requireVerdict(t, "", purge, newRestore(1.5, 5, 6), gone)
 }
 
-func TestRestoreExcusesOnlyWhatFollowedItsBackup(t *testing.T) {
+func TestRestoreExcusesOnlyTheLossOfWhatFollowedItsBackup(t *testing.T) {
 	first, second, restore := history.Fetch{Digest: "a"}, history.Fetch{Digest: "b"}, newRestore(2, 6, 8)
-	requireVerdict(t, "", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, second))
+	gone := history.Fetch{Request: history.Request{Code: "version_gone", Status: 410}}
+	moveToNewEpoch := func(event history.Event) history.Event {
+		event.Fetch.Version = "5f0c6b1d2e3a4798000000e1"
+		return event
+	}
+	requireVerdict(t, "", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, gone),
+		moveToNewEpoch(newFetch(9, 9, 9, second)))
+	requireVerdict(t, "P5", restore, moveToNewEpoch(newFetch(9, 9, 9, gone)))
+	requireVerdict(t, "", restore, moveToNewEpoch(newFetch(9, 9, 9, first)), newRestore(2, 10, 11), moveToNewEpoch(newFetch(12, 12, 9, gone)))
+	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, second))
+	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, second))
 	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(4, 4, 9, second))
 	requireVerdict(t, "P3", restore, newFetch(9, 9, 9, first), newFetch(10, 10, 9, second))
 	requireVerdict(t, "P3", restore, newFetch(3, 3, 2, first), newFetch(7, 7, 2, second))

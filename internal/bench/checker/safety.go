@@ -26,18 +26,13 @@ func (c *checker) checkBytes(event *history.Event) {
 	if c.Verdicts[Integrity].CheckedCount++; fetch.Track == segment.TrackOriginal.String() {
 		c.Counters[OriginalsCounter]++
 	}
-	state := c.findReadySegment(event)
-	if state == nil {
+	first, isRepetition := c.findFirstDigest(event)
+	if !isRepetition {
 		return
 	}
-	if state.digest == "" {
-		if state.digest = c.findDigestAcrossLosses(event); state.digest == fetch.Digest {
-			return
-		}
-	}
-	if c.Verdicts[SingleVersion].CheckedCount++; fetch.Digest != state.digest {
+	if c.Verdicts[SingleVersion].CheckedCount++; fetch.Digest != first {
 		c.addViolation(SingleVersion, event.End, "%s has SHA-256 %.12s on %s, and %.12s in another response",
-			fetch.Segment, fetch.Digest, fetch.Gateway, state.digest)
+			fetch.Segment, fetch.Digest, fetch.Gateway, first)
 	}
 }
 

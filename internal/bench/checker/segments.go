@@ -70,18 +70,15 @@ func (c *checker) findReadySegment(event *history.Event) *segmentState {
 	return nil
 }
 
-// digestKey identifies the bytes of a URL. expiry is the start of the restore from a backup that undoes them, or +Inf.
-type digestKey struct {
-	history.Segment
-	expiry float64
-}
-
-// findDigestAcrossLosses returns the first digest of the segment of a fetch, also if a loss of most disks has undone its commit.
-func (c *checker) findDigestAcrossLosses(event *history.Event) string {
-	if !c.withdrawals.HasRestore() {
-		return event.Fetch.Digest
+// findFirstDigest returns the first digest of the URL of a fetch that has received one, also if a restore has undone its commit.
+func (c *checker) findFirstDigest(event *history.Event) (digest string, isRepetition bool) {
+	if c.withdrawals.HasRestore() {
+		first := c.firstDigests[event.Fetch.Segment]
+		c.firstDigests[event.Fetch.Segment] = cmp.Or(first, event.Fetch.Digest)
+		return first, first != ""
 	}
-	key := digestKey{Segment: event.Fetch.Segment, expiry: c.withdrawals.FindBackupExpiry(event.Interval)}
-	c.firstDigests[key] = cmp.Or(c.firstDigests[key], event.Fetch.Digest)
-	return c.firstDigests[key]
+	state := c.findReadySegment(event)
+	first := state.digest
+	state.digest = cmp.Or(first, event.Fetch.Digest)
+	return first, first != ""
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // Values of Request.Code other than the codes of problem documents.
@@ -84,6 +85,14 @@ type Stream struct {
 	Title   string `json:"title"`
 	Version string `json:"version"`
 	Track   string `json:"track"`
+}
+
+// SplitVersion returns the version as the store's keys and "playhead purge" have it, and the epoch of the URLs.
+func (s Stream) SplitVersion() (stored string, epoch segment.Epoch) {
+	if version, epoch, err := segment.ParseVersionInEpoch(s.Version); err == nil {
+		return version.String(), epoch
+	}
+	return s.Version, 0
 }
 
 // Segment names one segment.

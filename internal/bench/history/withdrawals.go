@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
+
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // Purge is an operator's deletion of title versions. At its end every gateway has been in contact with the store.
@@ -19,11 +22,17 @@ func (p *Purge) Permits(titleID string) bool {
 	return len(p.NamedTitles) == 0 || slices.Contains(p.NamedTitles, titleID)
 }
 
-// Restore is an operator's return to an earlier state of the store. It undoes the commits and purges after BackupTime.
+func (p *Purge) hasVersion(stream Stream) bool {
+	stored, _ := stream.SplitVersion()
+	return slices.Contains(p.Versions, stored)
+}
+
+// Restore is an operator's return to an earlier state of the store. It undoes the commits and purges after BackupTime, and ends
+// all earlier URLs: they serve the segments that survived, and never other bytes.
 // It starts before the store stops, and ends once every gateway has been in contact with the restored store.
 type Restore struct {
 	BackupTime float64 `json:"backup_s"`
-	// IsLoss means that most disks were lost. That ends all earlier versions, so it excuses no second version of a segment.
+	// IsLoss means that most disks were lost. That ends the versions instead of the epoch.
 	IsLoss bool `json:"loss,omitempty"`
 	// AcceptanceTime is the start of the command that accepts the loss. Versions that were issued before it have ended.
 	AcceptanceTime float64 `json:"acceptance_s,omitempty"`
@@ -37,32 +46,43 @@ type Restore struct {
 type Withdrawals struct {
 	restores []*Event
 	purges   []*Event
+	// firstUseByEpoch holds the earliest time at which a client had a version of each epoch after 0.
+	firstUseByEpoch map[segment.Epoch]float64
 }
 
-// AddEvent ignores all other events.
+// AddEvent must be called with every event of the history.
 func (w *Withdrawals) AddEvent(event *Event) {
 	switch {
 	case event.Restore != nil:
 		w.restores = append(w.restores, event)
 	case event.Purge != nil:
 		w.purges = append(w.purges, event)
+	case event.Fetch != nil:
+		w.recordEpoch(event.Fetch.Stream, event.Start)
+	case event.Demand != nil:
+		w.recordEpoch(event.Demand.Stream, event.End)
 	}
 }
 
-// HasEnded reports whether WasPurged holds, or a loss of most disks that started before the time at has ended the version.
+func (w *Withdrawals) recordEpoch(stream Stream, at float64) {
+	if w.firstUseByEpoch == nil {
+		w.firstUseByEpoch = map[segment.Epoch]float64{}
+	}
+	if _, epoch := stream.SplitVersion(); epoch != 0 {
+		w.firstUseByEpoch[epoch] = min(cmp.Or(w.firstUseByEpoch[epoch], at), at)
+	}
+}
+
+// HasEnded reports whether WasPurged holds, or a restore that started before the time at has ended the stream's URLs.
 func (w *Withdrawals) HasEnded(stream Stream, at float64) bool {
 	return w.WasPurged(stream, at) || slices.ContainsFunc(w.restores, func(event *Event) bool {
+		if _, epoch := stream.SplitVersion(); !event.Restore.IsLoss {
+			return event.Start <= at && stream.Version != "" && w.firstUseByEpoch[epoch] < event.Start
+		}
 		issueTime, wasIssued := event.Restore.IssueTimeByVersion[stream.Version]
 		return event.Start <= at && wasIssued &&
 			(issueTime < event.Restore.AcceptanceTime || slices.Contains(event.Restore.ConcurrentVersions, stream.Version))
 	})
-}
-
-// FindBackupExpiry is FindExpiry without the losses of most disks.
-func (w *Withdrawals) FindBackupExpiry(interval Interval) float64 {
-	isLoss := func(event *Event) bool { return event.Restore.IsLoss }
-	backups := Withdrawals{restores: slices.DeleteFunc(slices.Clone(w.restores), isLoss)}
-	return backups.FindExpiry(interval)
 }
 
 // HasRestore reports whether the history has a restore.
@@ -90,7 +110,7 @@ func (w *Withdrawals) FindExpiry(interval Interval) float64 {
 func (w *Withdrawals) FindPurge(stream Stream, at float64) *Event {
 	for _, event := range w.purges {
 		if event.Start <= at && at < w.FindExpiry(Interval{Start: event.End, End: event.End}) &&
-			event.Purge.Permits(stream.Title) && slices.Contains(event.Purge.Versions, stream.Version) {
+			event.Purge.Permits(stream.Title) && event.Purge.hasVersion(stream) {
 			return event
 		}
 	}
@@ -103,6 +123,6 @@ func (w *Withdrawals) WasPurged(stream Stream, at float64) bool {
 	matchesTitle := stream.Version == "" || slices.ContainsFunc(w.restores, func(event *Event) bool { return event.Start <= at })
 	return slices.ContainsFunc(w.purges, func(event *Event) bool {
 		return event.Start <= at && event.Purge.Permits(stream.Title) &&
-			(matchesTitle && slices.Contains(event.Purge.Titles, stream.Title) || slices.Contains(event.Purge.Versions, stream.Version))
+			(matchesTitle && slices.Contains(event.Purge.Titles, stream.Title) || event.Purge.hasVersion(stream))
 	})
 }

@@ -209,10 +209,13 @@ func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 	if err != nil {
 		return err
 	}
+	state := t.index.GetState()
+	for offset, entry := range entries {
+		entries[offset] = state.Epochs.LabelEntry(entry)
+	}
 	pack, encodedTable := encodeTable(model.PackName{Title: entries[0].Key.Title, ID: rand.Uint64() | 1}, titleID, entries)
 	t.movingPacks.Store(pack.PackName, nil)
 	defer t.movingPacks.Delete(pack.PackName)
-	state := t.index.GetState()
 	self, _ := state.FindMember(t.ID)
 	begin := index.BeginPack{PackName: pack.PackName, Node: t.ID, Nonce: self.Nonce, StartIndex: state.AppliedIndex}
 	if !t.proposeCommand(ctx, begin) {

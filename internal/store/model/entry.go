@@ -60,7 +60,7 @@ func (p Placement) GetNodes() (nodes NodeSet) {
 	return nodes
 }
 
-// Entry is the record of a ready object. Only Placement, Revision and Pack change once it is visible.
+// Entry is the record of a ready object. Only Placement, Revision and Pack ever change.
 type Entry struct {
 	Key segment.Key
 	// Digest and Size describe the stored bytes, which are ciphertext if IsSealed.
@@ -69,8 +69,9 @@ type Entry struct {
 	IsSealed bool
 	// Provenance is the publisher's record of what the object was made from. The store does not interpret it.
 	Provenance []byte
-	// Epochs.Last is not stored. A node sets it in each entry that it sends.
-	Epochs segment.EpochRange
+	// LogIndex is that of the commit, or 0 before format 8. It determines Epochs, which EpochState.LabelEntry sets.
+	LogIndex uint64
+	Epochs   segment.EpochRange
 	// Revision counts the replacements of Placement.
 	Revision  uint32
 	Placement Placement
@@ -108,7 +109,7 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 	for _, holder := range e.Placement.Holders {
 		buffer = holder.appendTo(buffer)
 	}
-	return buffer
+	return binary.AppendUvarint(buffer, e.LogIndex)
 }
 
 func readEntry(input *codec.Decoder, key segment.Key) Entry {
@@ -119,6 +120,9 @@ func readEntry(input *codec.Decoder, key segment.Key) Entry {
 	entry.Placement.Holders = make([]Holder, input.ReadUint8())
 	for offset := range entry.Placement.Holders {
 		entry.Placement.Holders[offset] = readHolder(input)
+	}
+	if input.Len() > 0 {
+		entry.LogIndex = input.ReadUvarint()
 	}
 	return entry
 }

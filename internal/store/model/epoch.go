@@ -10,10 +10,23 @@ import (
 // EpochState holds the epochs of a store. Its zero value is a store that was never restored.
 type EpochState struct {
 	segment.Lineage
+	// AfterIndexes holds, for each epoch of Lineage, the log index after which it begins. That precedes its own log entry.
+	AfterIndexes []uint64
 	// RestoreIndex is the end of the log with which the latest epoch began. It rises with each epoch.
 	RestoreIndex uint64
 	// IsDeclared means that an operator has declared that restore.
 	IsDeclared bool
+}
+
+// LabelEntry returns entry, which must have been read before the state, with its Epochs.
+func (s EpochState) LabelEntry(entry Entry) Entry {
+	entry.Epochs = segment.EpochRange{Last: s.GetLatest()}
+	for offset, afterIndex := range s.AfterIndexes {
+		if entry.LogIndex > afterIndex {
+			entry.Epochs.First = s.Lineage[offset]
+		}
+	}
+	return entry
 }
 
 // AppendTo appends the binary encoding of the state.
@@ -21,8 +34,8 @@ func (s EpochState) AppendTo(buffer []byte) []byte {
 	if buffer = append(binary.AppendUvarint(buffer, s.RestoreIndex), 0); s.IsDeclared {
 		buffer[len(buffer)-1] = 1
 	}
-	for _, epoch := range s.Lineage {
-		buffer = binary.AppendUvarint(buffer, uint64(epoch))
+	for offset, epoch := range s.Lineage {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(epoch)), s.AfterIndexes[offset])
 	}
 	return buffer
 }
@@ -33,6 +46,7 @@ func DecodeEpochState(encoded []byte) (EpochState, error) {
 	state := EpochState{RestoreIndex: input.ReadUvarint(), IsDeclared: input.ReadAtMost(1) == 1}
 	for input.Len() > 0 {
 		state.Lineage = append(state.Lineage, segment.Epoch(input.ReadUint32()))
+		state.AfterIndexes = append(state.AfterIndexes, input.ReadUvarint())
 	}
 	return state, input.Finish("epoch state")
 }

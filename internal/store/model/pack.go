@@ -75,7 +75,7 @@ type ColdTierState struct {
 	PackCount, EntryCount, PackBytes uint64
 	// PendingCount is the number of packs that await their commit or their deletion.
 	PendingCount uint64
-	// ForgetIndex is the log index at which the index last forgot an aborted pack.
+	// ForgetIndex is the log index at which the index last forgot an aborted pack, or started an epoch.
 	ForgetIndex uint64
 }
 

@@ -80,15 +80,18 @@ func (d *Disk) SetFull(isFull bool) { d.isFull.Store(isFull) }
 func (d *Disk) TakeSnapshot() Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return Snapshot{root: d.root.cloneDurable()}
+	return Snapshot{root: d.root.cloneDurable(false)}
 }
+
+// CopyFiles returns the files of the snapshot in new inodes, as cp writes them.
+func (s Snapshot) CopyFiles() Snapshot { return Snapshot{root: s.root.cloneDurable(true)} }
 
 // RestoreSnapshot replaces the content of an unmounted disk.
 func (d *Disk) RestoreSnapshot(snapshot Snapshot) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.root = newDirectory(); snapshot.root != nil {
-		d.root = snapshot.root.cloneDurable()
+		d.root = snapshot.root.cloneDurable(false)
 	}
 }
 

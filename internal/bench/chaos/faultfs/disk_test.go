@@ -38,7 +38,7 @@ func TestFileMatchesAByteSliceAndKeepsOnlySyncedBytes(t *testing.T) {
 				file.sync()
 				durable = slices.Clone(current)
 			},
-			"lose power": func(*rapid.T) { file, current = file.cloneDurable(), slices.Clone(durable) },
+			"lose power": func(*rapid.T) { file, current = file.cloneDurable(false), slices.Clone(durable) },
 			"":           func(t *rapid.T) { require.Equal(t, current, readAll(file)) },
 		})
 	})

@@ -41,12 +41,17 @@ func newFile() *inode { return newInode(content{pages: map[int64]*page{}}) }
 
 func (n *inode) isDirectory() bool { return n.current.entries != nil }
 
-func (n *inode) cloneDurable() *inode {
+// cloneDurable keeps the inode numbers, as a block device does, unless isCopy.
+func (n *inode) cloneDurable(isCopy bool) *inode {
 	durable := content{entries: maps.Clone(n.durable.entries), size: n.durable.size, pages: maps.Clone(n.durable.pages)}
 	for name, child := range durable.entries {
-		durable.entries[name] = child.cloneDurable()
+		durable.entries[name] = child.cloneDurable(isCopy)
 	}
-	return newInode(durable)
+	cloned := newInode(durable)
+	if !isCopy {
+		cloned.number = n.number
+	}
+	return cloned
 }
 
 func (n *inode) visitFiles(visit func(*inode)) {

@@ -41,7 +41,7 @@ func (c Commit) apply(tx *transaction) Result {
 	}
 	entry := model.Entry{
 		Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Provenance: c.Provenance, Placement: placement,
-		Epochs: segment.EpochRange{First: tx.state.Epochs.GetLatest()},
+		LogIndex: tx.state.AppliedIndex,
 	}
 	tx.putEntry(entry)
 	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}

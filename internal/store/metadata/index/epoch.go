@@ -20,15 +20,9 @@ type StartEpoch struct {
 	IsDeclared   bool
 	// Nonce is random, and determines the epoch.
 	Nonce uint64
-	// Uncommitted holds the commits that the backup had only logged. The undone
-	// history may have dropped them and stored other bytes, so their entries move to the new epoch.
-	Uncommitted []UploadKey
-}
-
-// UploadKey identifies one Commit.
-type UploadKey struct {
-	segment.Key
-	Upload model.UploadID
+	// AfterIndex is the last log entry that is certain to be in the undone history too. That
+	// may have dropped the later ones and stored other bytes, so their commits belong to the new epoch.
+	AfterIndex uint64
 }
 
 func (c StartEpoch) apply(tx *transaction) Result {
@@ -40,32 +34,22 @@ func (c StartEpoch) apply(tx *transaction) Result {
 	for state.Contains(epoch) {
 		epoch++
 	}
-	*state = model.EpochState{Lineage: append(slices.Clip(state.Lineage), epoch), RestoreIndex: c.RestoreIndex, IsDeclared: c.IsDeclared}
+	state.Lineage, state.AfterIndexes = append(slices.Clip(state.Lineage), epoch), append(slices.Clip(state.AfterIndexes), c.AfterIndex)
+	state.RestoreIndex, state.IsDeclared = c.RestoreIndex, c.IsDeclared
+	tx.state.ColdTier.ForgetIndex = tx.state.AppliedIndex // The table of a pack that was prepared earlier has the former epochs.
 	tx.put([]byte{prefixEpochs}, state.AppendTo(nil))
-	for _, commit := range c.Uncommitted {
-		if entry, isFound := tx.getEntry(commit.Key); isFound && entry.Placement.Upload == commit.Upload {
-			entry.Epochs.First = epoch
-			tx.putEntry(entry)
-		}
-	}
 	return Result{Outcome: Applied}
 }
 
 func (c StartEpoch) appendTo(buffer []byte) []byte {
 	buffer = appendBool(binary.AppendUvarint(append(buffer, tagStartEpoch), c.RestoreIndex), c.IsDeclared)
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, c.Nonce), uint64(len(c.Uncommitted)))
-	for _, commit := range c.Uncommitted {
-		buffer = binary.BigEndian.AppendUint64(commit.AppendTo(buffer), uint64(commit.Upload))
-	}
-	return buffer
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, c.Nonce), c.AfterIndex)
 }
 
 func readStartEpoch(input *codec.Decoder) StartEpoch {
-	command := StartEpoch{RestoreIndex: input.ReadUvarint(), IsDeclared: input.ReadAtMost(1) == 1, Nonce: input.ReadUvarint()}
-	for range input.ReadAtMost(uint64(input.Len())) {
-		command.Uncommitted = append(command.Uncommitted, UploadKey{input.ReadKey(), model.UploadID(input.ReadFixed64())})
+	return StartEpoch{
+		RestoreIndex: input.ReadUvarint(), IsDeclared: input.ReadAtMost(1) == 1, Nonce: input.ReadUvarint(), AfterIndex: input.ReadUvarint(),
 	}
-	return command
 }
 
 func loadEpochs(db *pebble.DB) (model.EpochState, error) {

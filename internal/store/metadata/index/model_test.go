@@ -21,7 +21,7 @@ type referenceIndex struct {
 	retired map[segment.TitleVersion]bool
 }
 
-func (m referenceIndex) applyCommand(command index.Command) (index.Outcome, model.Entry) {
+func (m referenceIndex) applyCommand(command index.Command, logIndex uint64) (index.Outcome, model.Entry) {
 	commit, isCommit := command.(index.Commit)
 	if !isCommit {
 		title := command.(index.RetireTitle).Title
@@ -33,9 +33,12 @@ func (m referenceIndex) applyCommand(command index.Command) (index.Outcome, mode
 		return index.Retired, model.Entry{}
 	}
 	if _, isFound := m.entries[commit.Key]; !isFound {
+		if commit.AbsentKey != nil && m.entries[*commit.AbsentKey].Key == *commit.AbsentKey {
+			return index.ConditionFailed, model.Entry{}
+		}
 		holders := []model.Holder{commit.Upload.Receipts[0].Holder}
 		placement := model.Placement{Upload: commit.Upload.ID, DataShardCount: 1, Holders: holders}
-		m.entries[commit.Key] = model.Entry{Key: commit.Key, Size: commit.Size, IsSealed: true, Placement: placement}
+		m.entries[commit.Key] = model.Entry{Key: commit.Key, Size: commit.Size, IsSealed: true, Placement: placement, LogIndex: logIndex}
 	}
 	if m.entries[commit.Key].Placement.Upload != commit.Upload.ID {
 		return index.Conflict, m.entries[commit.Key]
@@ -78,14 +81,15 @@ func TestIndexAgreesWithModel(t *testing.T) {
 			track := rapid.SampledFrom([]segment.Track{segment.TrackManifest, segment.Track720p}).Draw(t, "track")
 			key := title.Key(track, rapid.SampledFrom([]uint32{0, 1, 63, 64, 65, 128}).Draw(t, "index"))
 			upload := x.newUpload(model.UploadID(rapid.IntRange(1, 2).Draw(t, "upload")), 1, 1)
-			return index.Commit{Key: key, Size: 300, IsSealed: true, Upload: upload}
+			absentKey := rapid.SampledFrom([]*segment.Key{nil, nil, new(title.Key(segment.Track720p, 65))}).Draw(t, "absent key")
+			return index.Commit{Key: key, Size: 300, IsSealed: true, Upload: upload, AbsentKey: absentKey}
 		})
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": func(t *rapid.T) {
 				commands := rapid.SliceOfN(commandGenerator, 1, 20).Draw(t, "commands")
 				results, _ := x.applyAll(commands...)
 				for offset, command := range commands {
-					outcome, entry := m.applyCommand(command)
+					outcome, entry := m.applyCommand(command, x.GetState().AppliedIndex)
 					require.Equal(t, index.Result{Outcome: outcome, Entry: entry, LogIndex: x.GetState().AppliedIndex}, results[offset])
 				}
 			},
@@ -128,6 +132,7 @@ func FuzzDecode(f *testing.F) {
 		index.RetireTitle{}, index.TouchTitle{TitleID: "film"}, index.StartIncarnation{}, index.AddMember{},
 		index.DeclareLost{}, index.SetDraining{IsDraining: true}, index.CompleteRepair{}, index.RemoveMember{},
 		index.SuspendDrain{IsSuspended: true}, index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
+	f.Add(index.AppendCommands(nil, index.StartEpoch{Nonce: 1, AfterIndex: 2}, index.Commit{AbsentKey: &testKey}))
 	begin, commit := newMove(1, model.Entry{Key: testKey})
 	f.Add(index.AppendCommands(nil, index.SetColdTier{}, begin, commit, index.AbortPack{}, index.ForgetPack{}))
 	f.Add(commit.NewEntry(testKey).AppendTo(nil))

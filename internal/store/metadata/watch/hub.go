@@ -147,8 +147,7 @@ func (h *Hub) PublishChanges(changes index.Changes) {
 			h.titles[entry.Key.Title] = subscribed
 			h.recorder.markWatched(entry.Key.Title, subscribed.id, nil)
 		}
-		entry.Epochs.Last = h.config.Index.GetState().Epochs.GetLatest()
-		encoded := entry.AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))
+		encoded := h.config.Index.GetState().Epochs.LabelEntry(entry).AppendTo(make([]byte, 0, storepb.TypicalEntryBytes))
 		for _, subscriber := range subscribed.subscribers {
 			subscriber.queueEventLocked(&subscriber.readyEntries, encoded)
 		}

@@ -14,24 +14,21 @@ import (
 // has seen the origin of every directory, and records a raftlog.Restore. Every message carries that record, so each node
 // has it before it leads or applies an entry. Until the leader's StartEpoch is applied, a node neither proposes nor serves.
 
-// maxUncommittedScanBytes bounds the log that one StartEpoch covers. It exceeds all that a leader can have uncommitted.
-const maxUncommittedScanBytes = 4 * maxUncommittedBytes
-
 // NeedsEpoch reports whether this node knows of a restore for which it has applied no new epoch.
 func (r *Replica) NeedsEpoch() bool {
 	return r.writer.next.HardState.Restore.LastIndex > r.state.Epochs.RestoreIndex
 }
 
-// mergeRestore makes the next epoch cover restore too, unless one has started for it.
+// mergeRestore makes the next epoch cover restore, unless one has started for it. A later restore replaces an
+// earlier one: its author has included that, unless it had an epoch, which a node that lags cannot know.
 func (r *Replica) mergeRestore(restore raftlog.Restore) {
-	pending := &r.writer.next.HardState.Restore
-	if restore.LastIndex <= r.state.Epochs.RestoreIndex {
-		return
-	} else if !r.NeedsEpoch() {
+	switch pending := &r.writer.next.HardState.Restore; {
+	case restore.LastIndex <= r.state.Epochs.RestoreIndex:
+	case restore.LastIndex > pending.LastIndex:
 		*pending = restore
+	case restore.LastIndex == pending.LastIndex:
+		pending.CommitIndex, pending.IsDeclared = min(pending.CommitIndex, restore.CommitIndex), pending.IsDeclared || restore.IsDeclared
 	}
-	pending.CommitIndex, pending.LastIndex = min(pending.CommitIndex, restore.CommitIndex), max(pending.LastIndex, restore.LastIndex)
-	pending.IsDeclared = pending.IsDeclared || restore.IsDeclared
 }
 
 // recordRestore ends the latest epoch. The entries after commitIndex may differ from those of the undone history.
@@ -40,6 +37,10 @@ func (r *Replica) recordRestore(commitIndex uint64, isDeclared bool) {
 		return
 	}
 	lastIndex := max(r.Storage.Log.GetMetadata().Last.Index, r.state.Epochs.RestoreIndex+1)
+	if pending := r.writer.next.HardState.Restore; r.NeedsEpoch() {
+		commitIndex, lastIndex = min(commitIndex, pending.CommitIndex), max(lastIndex, pending.LastIndex)
+		isDeclared = isDeclared || pending.IsDeclared
+	}
 	r.mergeRestore(raftlog.Restore{CommitIndex: commitIndex, LastIndex: lastIndex, IsDeclared: isDeclared})
 }
 
@@ -99,28 +100,13 @@ func (r *Replica) markOriginal() {
 
 // proposeEpoch runs on the leader while NeedsEpoch. A repetition has no effect.
 func (v *voter) proposeEpoch() {
-	if v.tick < v.nextEpochTick {
-		return
+	restore := v.writer.next.HardState.Restore
+	if failpoint.IsActive(failpoint.UncommittedEntryKeepsEpoch) {
+		restore.CommitIndex = restore.LastIndex
 	}
-	restore, metadata := v.writer.next.HardState.Restore, v.Storage.Log.GetMetadata()
-	command := index.StartEpoch{RestoreIndex: restore.LastIndex, IsDeclared: restore.IsDeclared, Nonce: v.Random.Uint64()}
-	firstIndex := max(restore.CommitIndex, metadata.Compacted.Index) + 1
-	entries, err := v.Storage.Log.Entries(firstIndex, metadata.Last.Index+1, maxUncommittedScanBytes)
-	if err != nil {
-		v.err = err
-		return
-	}
-	for _, entry := range entries {
-		_, commands, _ := decodeCommands(entry) // The applier reports a malformed entry.
-		for _, logged := range commands {
-			if commit, isCommit := logged.(index.Commit); isCommit && !failpoint.IsActive(failpoint.UncommittedEntryKeepsEpoch) {
-				command.Uncommitted = append(command.Uncommitted, index.UploadKey{Key: commit.Key, Upload: commit.Upload.ID})
-			}
-		}
-	}
-	if v.raft.Propose(encodePayload(batchID{}, command)) == nil {
-		v.nextEpochTick = v.tick + forwardRetryTicks
-	}
+	_ = v.raft.Propose(encodePayload(batchID{}, index.StartEpoch{ // A later tick repeats it.
+		RestoreIndex: restore.LastIndex, IsDeclared: restore.IsDeclared, Nonce: v.Random.Uint64(), AfterIndex: restore.CommitIndex,
+	}))
 }
 
 func (r *Replica) addEpochFields(message *consensuspb.Message) {

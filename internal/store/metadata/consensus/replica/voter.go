@@ -30,8 +30,6 @@ type voter struct {
 	acknowledged raftlog.Position
 	// barrierTicks holds, by node, the tick before which no further barrier is proposed.
 	barrierTicks [model.MaxNodeCount + 1]int
-	// nextEpochTick is the same for index.StartEpoch.
-	nextEpochTick int
 }
 
 // startVoter ends the recovery. The hard state is durable and no job is running.
@@ -68,7 +66,7 @@ func (v *voter) handleTick() {
 	} else {
 		v.advanceElection()
 	}
-	if v.NeedsEpoch() && v.isLeader() {
+	if v.NeedsEpoch() && v.isLeader() && v.tick%pollTicks == 0 {
 		v.proposeEpoch()
 	}
 	if v.tick%(2*pollTicks) == 0 {

@@ -98,15 +98,27 @@ type url struct {
 
 // checkURLs requires that a process which serves reads gives no URL a second version, in any history.
 func (p *process) checkURLs(entries []model.Entry) {
-	lineage := p.storage.Index.GetState().Epochs.Lineage
+	lineage := p.getLineage()
 	for _, entry := range entries {
 		for _, epoch := range append(segment.Lineage{0}, lineage...) {
-			if !p.status.CanRead || !lineage.IsInherited(entry.Epochs.First, epoch) {
+			if !p.status.CanRead || !lineage.IsInherited(p.getEpoch(entry), epoch) {
 				continue
 			}
 			digest, isKnown := p.urlDigests[url{entry.Key, epoch}]
 			checkProperty(!isKnown || digest == entry.Digest, "key %s has two versions in epoch %08x", entry.Key, epoch)
 			p.urlDigests[url{entry.Key, epoch}] = entry.Digest
+		}
+	}
+}
+
+// checkURLsAreKept requires that only a copy starts an epoch, and that only a restore or a purge ends a URL that has served.
+func (p *process) checkURLsAreKept() {
+	lineage := p.getLineage()
+	hasCopy := countNodes(p.nodes, func(n *node) bool { return n.copyCount > 0 }) > 0
+	checkProperty(hasCopy || len(lineage) == 0, "an epoch has started without a copy")
+	for served := range p.urlDigests {
+		if entry, err := p.storage.Index.Lookup(served.Key); err == nil && p.restoreCount == 0 {
+			checkProperty(lineage.IsInherited(p.getEpoch(entry), served.epoch), "key %s has left epoch %08x", served.Key, served.epoch)
 		}
 	}
 }
@@ -139,6 +151,7 @@ func (sim *cluster) checkFinalState(nodes []*node) {
 			return !reflect.DeepEqual(n.process.storage.Index.GetState(), nodes[0].process.storage.Index.GetState())
 		}) == 0
 	})
+	nodes[0].process.checkURLsAreKept()
 	expected := nodes[0].process.listEntries()
 	for _, node := range nodes {
 		checkProperty(reflect.DeepEqual(node.process.listEntries(), expected), "node %d has different entries", node.id)
@@ -149,7 +162,6 @@ func (sim *cluster) checkFinalState(nodes []*node) {
 				continue
 			}
 			checkProperty(err == nil && entry.Digest == digest, "node %d lost key %s: %v", node.id, key, err)
-			checkProperty(entry.Epochs.First == 0 || sim.restoreCount+sim.coverage["moved disks"] > 0, "an epoch has started without a cause")
 			isHolder := hasHolder(entry, node.id)
 			_, hasShard := node.shards[shardID{key, entry.Placement.Upload}]
 			checkProperty(hasShard || !isHolder, "node %d lacks its shard of %s", node.id, key)

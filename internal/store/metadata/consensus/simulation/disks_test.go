@@ -64,6 +64,15 @@ func (i *injector) unmountDisks(*node) {
 	i.schedule(i.drawDuration(time.Second), i.remountDisks)
 }
 
+// moveDisks stops all nodes or some, and copies their files.
+func (i *injector) moveDisks(*node) {
+	i.coverage["moved disks"]++
+	for _, n := range i.listNodes(pickOne(i.cluster, model.AllNodes, i.drawNodeSet())) {
+		n.crash()
+		n.copyCount++
+	}
+}
+
 func (i *injector) backUpOrRestore(skipped *node) {
 	hasAbandonedDisk := func(n *node) bool { return n.hasAbandonedDisk }
 	switch {
@@ -90,14 +99,17 @@ func (i *injector) restoreBackup(skipped *node) {
 		}
 		n.loadImage(image)
 		n.copyCount++
-		n.isRestoreDeclared = true
 	}
 	i.restoreCount++
 	i.checker, i.members, i.targetMembers, i.lostNodes = i.backup.checker, i.backup.members, i.backup.members, 0
 	i.backup = nil
 	if canSkip && i.members.Contains(skipped.id) && i.canDamage(skipped) {
 		skipped.loadImage(abandoned)
-		skipped.copyCount, skipped.isRestoreDeclared = skipped.copyCount-1, false
+		// Otherwise skipped could be the live store of a later membership, and end the restored nodes.
+		for _, n := range i.nodes {
+			n.isRestoreDeclared = n != skipped
+		}
+		skipped.copyCount--
 		skipped.isDamaged, skipped.hasAbandonedDisk, i.lostNodes = true, true, model.NewNodeSet(skipped.id)
 		i.schedule(time.Second, i.declareLostNodes)
 	}

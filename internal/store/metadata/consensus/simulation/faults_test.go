@@ -52,6 +52,7 @@ var allFaults = []fault{
 	{"remove", (*injector).removeMember},
 	{"back up or restore", (*injector).backUpOrRestore},
 	{"unmount", (*injector).unmountDisks},
+	{"move", (*injector).moveDisks},
 }
 
 func runRandomFaults(sim *cluster) {
@@ -144,9 +145,13 @@ func (i *injector) replaceFirstNode(*node) {
 
 // deleteDatabase has the effect of quarantining a corrupt log or index.
 func (i *injector) deleteDatabase(n *node) {
+	i.deleteNamedDatabase(n, pickOne(i.cluster, "log", "index"))
+}
+
+func (i *injector) deleteNamedDatabase(n *node, name string) {
 	disk := cloneDisk(n.disk)
 	if directory, err := disk.OpenDir(dataDirectory); err == nil {
-		requireNoError(errors.Join(disk.RemoveAll(disk.PathJoin(dataDirectory, pickOne(i.cluster, "log", "index"))), directory.Sync()))
+		requireNoError(errors.Join(disk.RemoveAll(disk.PathJoin(dataDirectory, name)), directory.Sync()))
 		i.damageNode(n, disk)
 	}
 }

@@ -20,6 +20,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.NoTombstone, failpoint.UnsyncedLog, failpoint.CompactionBeforeFlush, failpoint.RestartWithoutRecovery,
 	failpoint.PollOfMajority, failpoint.PollWithoutLogCopy, failpoint.PollInOneRound, failpoint.PollReplyBeforeSync,
 	failpoint.UnilateralLostDeclaration, failpoint.BarrierOfEarlierStart,
+	failpoint.RestoreKeepsEpoch, failpoint.UncommittedEntryKeepsEpoch, failpoint.LogWithoutHistory,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

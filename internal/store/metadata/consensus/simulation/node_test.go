@@ -130,7 +130,9 @@ func (n *node) replaceDisk(disk *vfs.MemFS) {
 func (n *node) emptyAbandonedDisk() {
 	n.coverage["refused abandoned disk"]++
 	n.hasAbandonedDisk = false
-	n.restartWithDisk(vfs.NewCrashableMem())
+	n.replaceDisk(vfs.NewCrashableMem())
+	// By then the other nodes of that history have exited too. Otherwise the empty node could copy from one.
+	n.schedule(100*time.Millisecond, n.start)
 }
 
 func cloneDisk(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }

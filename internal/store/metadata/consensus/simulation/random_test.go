@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/dimora/playhead/internal/knownbug"
 )
 
 var (
@@ -53,7 +51,7 @@ func TestRandomFaultsViolateNoProperty(t *testing.T) {
 	require.NoError(t, runs.Wait())
 	t.Log(coverage)
 	for _, name := range []string{
-		"removed node", "interrupted growth", "unmounted disks", "restored",
+		"removed node", "interrupted growth", "unmounted disks", "restored", "moved disks",
 		"snapshot", "damaged disk", "declared lost", "added node", "collected shard", "index.Commit applied",
 		"index.Commit conflict", "index.Commit not durable", "index.Commit retired", "index.ReplacePlacement applied",
 	} {
@@ -80,13 +78,4 @@ func TestSeedDeterminesEveryMessage(t *testing.T) {
 func TestCompactionKeepsAPartlyAppliedBatch(t *testing.T) {
 	_, violation := simulate(1372, 3, discardLogger, runRandomFaults)
 	require.NoError(t, violation)
-}
-
-// In this schedule, a node that missed a restore loses its index. Its log has the position of the snapshot that replaces it.
-func TestAbandonedLogWithoutItsIndexIsNotApplied(t *testing.T) {
-	_, violation := simulateRandomFaults(2744, discardLogger)
-	if violation != nil {
-		require.ErrorContains(t, violation, "applied a second log entry")
-	}
-	knownbug.Report(t, violation) // A change of the protocol can change the schedule.
 }

@@ -53,14 +53,14 @@ func (i *injector) restoreNodes(restored []*node) {
 	}
 	i.restoreCount++
 	i.checker, i.members, i.targetMembers = i.backup.checker, i.backup.members, i.backup.members
-	i.startFromBackup(restored)
+	i.startFromBackup(restored, true)
 }
 
-func (i *injector) startFromBackup(nodes []*node) {
+func (i *injector) startFromBackup(nodes []*node, isDeclared bool) {
 	for _, n := range nodes {
 		maps.DeleteFunc(n.peers, func(id model.NodeID, _ string) bool { return !i.backup.members.Contains(id) })
 		n.loadImage(i.backup.images[n.id])
-		n.copyCount, n.isRestoreDeclared = n.copyCount+1, true
+		n.copyCount, n.isRestoreDeclared = n.copyCount+1, isDeclared
 		n.start()
 	}
 }
@@ -103,7 +103,7 @@ func TestScenarioOnlyMemberStartsOncePeersOmitsTheRemovedNodes(t *testing.T) {
 func TestScenarioRestoreOfReplacedMembersLeavesOneStore(t *testing.T) {
 	for name, restoreBackup := range map[string]func(i *injector, former, latest []*node) (expectedMembers []*node){
 		"latest members run": func(i *injector, former, latest []*node) []*node {
-			i.startFromBackup(former)
+			i.startFromBackup(former, false)
 			return latest
 		},
 		"latest members start later": func(i *injector, former, latest []*node) []*node {
