@@ -5,146 +5,94 @@
 package bundle
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"math"
 	"slices"
-
-	"github.com/dimora/playhead/internal/media/container"
 )
 
 const (
-	// A bundle is its format, and a column with the number, the sample count and the raw length of each page. The raw
-	// pages follow, and then the order, the gaps, and the sizes, PTS steps and duration steps of each page of samples.
+	// A bundle is its format, a column with the number and the raw length of each page, the raw pages, the order of the
+	// samples in the file, the gap before each, and then the columns of each page other than its offsets.
 	format = 1
-	// A page of fewer samples stays raw.
-	minSampleCount = 256
-	// rawBundleBytes bounds a bundle of several raw pages, because every job loads a header from one.
+	// A shorter page stays raw.
+	minTableBytes = 1 << 10
+	// rawBundleBytes bounds a bundle of several short pages, because every job loads a header from one.
 	rawBundleBytes = 16 << 10
 )
 
 var errMalformed = errors.New("the bundle of index pages is malformed, or has another format")
 
-// page has either samples or raw bytes.
+// page has either raw bytes or a table.
 type page struct {
-	number  uint32
-	samples []container.Sample
-	raw     []byte
-}
-
-func encodeSamples(samples []container.Sample) []byte {
-	encoder := container.SampleEncoder{Page: make([]byte, 0, 7*len(samples))}
-	for _, sample := range samples {
-		encoder.AddSample(sample)
-	}
-	return encoder.Page
+	number int
+	raw    []byte
+	table
 }
 
 // Pack returns the bundles, and for each page the index of the one that holds it. It is deterministic.
-func Pack(pages container.Pages) (bundles [][]byte, bundleIndexes []uint32) {
+func Pack(pages [][]byte) (bundles [][]byte, bundleIndexes []uint32) {
 	bundleIndexes = make([]uint32, len(pages))
-	var members []page
-	flush := func() {
+	addBundle := func(members ...page) {
+		for _, member := range members {
+			bundleIndexes[member.number] = uint32(len(bundles))
+		}
 		if len(members) > 0 {
-			for _, member := range members {
-				bundleIndexes[member.number] = uint32(len(bundles))
-			}
-			bundles, members = append(bundles, encodeBundle(members)), nil
+			bundles = append(bundles, encodeBundle(members))
 		}
 	}
-	var rawBytes int
-	var sampled []sampledPage
+	var short, long, members []page
+	var shortBytes int
 	for number, data := range pages {
-		if extent, isSampled := measureSamples(uint32(number), data); isSampled {
-			sampled = append(sampled, extent)
+		if len(data) >= minTableBytes {
+			long = append(long, page{number: number, raw: data})
+			continue
+		} else if shortBytes += len(data); shortBytes > rawBundleBytes {
+			addBundle(short...)
+			short, shortBytes = nil, len(data)
+		}
+		short = append(short, page{number: number, raw: data})
+	}
+	addBundle(short...)
+	slices.SortStableFunc(long, func(a, b page) int { return cmp.Compare(readFirstOffset(a.raw), readFirstOffset(b.raw)) })
+	for _, next := range long {
+		samples, isTable := parseTable(next.raw)
+		if !isTable {
+			addBundle(next)
 			continue
 		}
-		if rawBytes += len(data); rawBytes > rawBundleBytes {
-			flush()
-			rawBytes = len(data)
+		if slices.ContainsFunc(members, func(member page) bool { return member.offsets[len(member.offsets)-1] <= samples.offsets[0] }) {
+			addBundle(members...)
+			members = nil
 		}
-		members = append(members, page{number: uint32(number), raw: data})
+		members = append(members, page{number: next.number, table: samples})
 	}
-	slices.SortStableFunc(sampled, func(a, b sampledPage) int { return cmp.Compare(a.firstOffset, b.firstOffset) })
-	end := int64(math.MinInt64)
-	for _, next := range sampled {
-		if next.firstOffset >= end { // A page of the bundle has ended.
-			flush()
-			end = next.lastOffset
-		}
-		samples := slices.AppendSeq(make([]container.Sample, 0, next.sampleCount), container.DecodeSamples(pages[next.number]))
-		members, end = append(members, page{number: next.number, samples: samples}), min(end, next.lastOffset)
-	}
-	flush()
+	addBundle(members...)
 	return bundles, bundleIndexes
 }
 
-// sampledPage describes a page that container.SampleEncoder has written.
-type sampledPage struct {
-	number                  uint32
-	sampleCount             int
-	firstOffset, lastOffset int64
-}
-
-// measureSamples fails unless the samples of data give the same bytes again.
-func measureSamples(number uint32, data []byte) (measured sampledPage, isSampled bool) {
-	encoder := container.SampleEncoder{Page: make([]byte, 0, len(data))}
-	for sample := range container.DecodeSamples(data) {
-		if encoder.AddSample(sample); encoder.SampleCount == 1 {
-			measured.firstOffset = sample.Offset
-		}
-		measured.lastOffset = sample.Offset
-	}
-	measured.number, measured.sampleCount = number, encoder.SampleCount
-	return measured, encoder.SampleCount >= minSampleCount && bytes.Equal(encoder.Page, data)
-}
-
 func encodeBundle(pages []page) []byte {
-	var directory, order, gaps []int64
+	var directory []int64
 	var raw []byte
-	remaining := make([][]container.Sample, len(pages))
-	for index, page := range pages {
-		directory = append(directory, int64(page.number), int64(len(page.samples)), int64(len(page.raw)))
-		raw, remaining[index] = append(raw, page.raw...), page.samples
+	var sampleCount int
+	for _, page := range pages {
+		directory, raw = append(directory, int64(page.number), int64(len(page.raw))), append(raw, page.raw...)
+		sampleCount += len(page.offsets)
 	}
-	for end := int64(0); ; {
-		next := -1
-		for index, samples := range remaining {
-			if len(samples) > 0 && (next < 0 || samples[0].Offset < remaining[next][0].Offset) {
-				next = index
+	order, gaps, counts := make([]int64, sampleCount), make([]int64, sampleCount), make([]int, len(pages))
+	var end int64
+	for position := range order {
+		next, offset := -1, int64(0)
+		for index, count := range counts {
+			if offsets := pages[index].offsets; count < len(offsets) && (next < 0 || offsets[count] < offset) {
+				next, offset = index, offsets[count]
 			}
 		}
-		if next < 0 {
-			break
-		}
-		sample := remaining[next][0]
-		order, gaps = append(order, int64(next)), append(gaps, sample.Offset-end)
-		end, remaining[next] = sample.Offset+sample.Size, remaining[next][1:]
+		order[position], gaps[position] = int64(next), offset-end
+		end, counts[next] = pages[next].getEnd(counts[next]), counts[next]+1
 	}
 	encoded := appendColumn(appendColumn(appendBlock(appendColumn([]byte{format}, directory), raw), order), gaps)
 	for _, page := range pages {
-		encoded = appendSampleColumns(encoded, page.samples)
-	}
-	return encoded
-}
-
-// appendSampleColumns appends everything but the offsets.
-func appendSampleColumns(encoded []byte, samples []container.Sample) []byte {
-	var columns [4][]int64
-	for index := range columns {
-		columns[index] = make([]int64, len(samples))
-	}
-	var previous container.Sample
-	for index, sample := range samples {
-		columns[0][index], columns[1][index] = sample.Size, sample.PTS-previous.PTS-previous.Duration
-		if columns[2][index] = sample.Duration - previous.Duration; sample.IsKeyframe {
-			columns[3][index] = 1
-		}
-		previous = sample
-	}
-	for _, column := range columns {
-		encoded = appendColumn(encoded, column)
+		encoded = appendColumn(appendColumn(appendColumn(encoded, page.sizes), page.timeSteps), page.durationSteps)
 	}
 	return encoded
 }
@@ -156,50 +104,32 @@ func Unpack(bundle []byte) (map[uint32][]byte, error) {
 	}
 	input := decoder{rest: bundle[1:]}
 	directory, raw, order, gaps := input.readColumn(), input.readBlock(), input.readColumn(), input.readColumn()
-	pages, counts := make([]page, len(directory)/3), make([]int, len(directory)/3)
-	for index := range pages {
-		number, sampleCount, rawBytes := directory[3*index], directory[3*index+1], directory[3*index+2]
-		samples := input.readSampleColumns()
-		if int64(len(samples)) != sampleCount || rawBytes < 0 || rawBytes > int64(len(raw)) {
+	unpacked, tables := map[uint32][]byte{}, make([]table, len(directory)/2)
+	for index := range tables {
+		samples, rawBytes := table{nil, input.readColumn(), input.readColumn(), input.readColumn()}, directory[2*index+1]
+		count := len(samples.sizes)
+		if len(samples.timeSteps) != count || len(samples.durationSteps) != count || rawBytes < 0 || rawBytes > int64(len(raw)) {
 			return nil, errMalformed
 		}
-		pages[index], raw = page{uint32(number), samples, raw[:rawBytes:rawBytes]}, raw[rawBytes:]
+		samples.offsets = make([]int64, 0, count)
+		tables[index], unpacked[uint32(directory[2*index])], raw = samples, raw[:rawBytes:rawBytes], raw[rawBytes:]
 	}
 	if input.hasFailed || len(gaps) != len(order) {
 		return nil, errMalformed
 	}
 	var end int64
 	for position, index := range order {
-		if index < 0 || index >= int64(len(pages)) || counts[index] == len(pages[index].samples) {
+		if index < 0 || index >= int64(len(tables)) || len(tables[index].offsets) == len(tables[index].sizes) {
 			return nil, errMalformed
 		}
-		sample := &pages[index].samples[counts[index]]
-		sample.Offset = end + gaps[position]
-		end, counts[index] = sample.Offset+sample.Size, counts[index]+1
+		samples := &tables[index]
+		samples.offsets = append(samples.offsets, end+gaps[position])
+		end = samples.getEnd(len(samples.offsets) - 1)
 	}
-	unpacked := make(map[uint32][]byte, len(pages))
-	for _, page := range pages {
-		if unpacked[page.number] = page.raw; len(page.samples) > 0 {
-			unpacked[page.number] = encodeSamples(page.samples)
+	for index, samples := range tables {
+		if len(samples.offsets) > 0 {
+			unpacked[uint32(directory[2*index])] = samples.encode()
 		}
 	}
 	return unpacked, nil
-}
-
-func (d *decoder) readSampleColumns() []container.Sample {
-	sizes, steps, durationSteps, flags := d.readColumn(), d.readColumn(), d.readColumn(), d.readColumn()
-	if len(steps) != len(sizes) || len(durationSteps) != len(sizes) || len(flags) != len(sizes) {
-		d.hasFailed = true
-		return nil
-	}
-	samples := make([]container.Sample, len(sizes))
-	var previous container.Sample
-	for index := range samples {
-		previous = container.Sample{
-			Size: sizes[index], PTS: previous.PTS + previous.Duration + steps[index],
-			Duration: previous.Duration + durationSteps[index], IsKeyframe: flags[index] != 0,
-		}
-		samples[index] = previous
-	}
-	return samples
 }

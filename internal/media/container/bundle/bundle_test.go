@@ -16,7 +16,7 @@ func drawPage(t *rapid.T) []byte {
 	}
 	pattern := rapid.SliceOfN(rapid.Make[container.Sample](), 1, 5).Draw(t, "samples")
 	var encoder container.SampleEncoder
-	for index := range rapid.IntRange(0, 2*minSampleCount).Draw(t, "sample count") {
+	for index := range rapid.IntRange(0, minTableBytes/2).Draw(t, "sample count") {
 		sample := pattern[index%len(pattern)]
 		sample.Offset += int64(1000 * index)
 		encoder.AddSample(sample)

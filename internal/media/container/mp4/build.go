@@ -85,9 +85,12 @@ func (b *trackBuilder) addSample(sample container.Sample, compositionOffset int6
 	}
 }
 
-func (b *pageBuilder) encodeSample(sample container.Sample) {
+func (b *pageBuilder) encodeSample(sample container.Sample) { b.appendSample(sample, samplesPerPage) }
+
+// appendSample starts a new page with a keyframe that follows pageSampleCount samples.
+func (b *pageBuilder) appendSample(sample container.Sample, pageSampleCount int) {
 	b.lastPTS, b.endPTS = max(b.lastPTS, sample.PTS), max(b.endPTS, sample.PTS+sample.Duration)
-	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= samplesPerPage {
+	if len(b.encoders) == 0 || sample.IsKeyframe && b.encoders[len(b.encoders)-1].SampleCount >= pageSampleCount {
 		encoder := &container.SampleEncoder{Page: make([]byte, 0, min(len(b.encoders), 1)*usualPageBytes)}
 		b.encoders, b.pageStarts = append(b.encoders, encoder), append(b.pageStarts, sample.PTS)
 	}
@@ -236,6 +239,7 @@ func (t *Tables) BuildIndex(description *media.Description, pages *container.Pag
 			continue
 		}
 		builder.repairOutliers()
+		t.alignAudioPages(description, stream, builder)
 		track := builder.buildTrack(pages)
 		track.Shift = stream.FirstPacketPTS - first.PTS
 		t.setEnd(description, stream, track)
