@@ -172,14 +172,14 @@ func TestMasterKeepsItsLevelAndDoesNotClip(t *testing.T) {
 	// The other channels are silent, except from 1.9 s to 2.4 s, which includes a segment boundary.
 	const programme, burst = "0.5*sin(2*PI*400*t)", "0.9*sin(2*PI*400*t)*gt(t\\,1.9)*lt(t\\,2.4)"
 	for _, test := range []struct {
-		extension, layout string
-		channelCount      int
-	}{{"mkv", "7.1", 8}, {"mov", "7.1", 8}, {"mkv", "hexadecagonal", 16}} {
+		extension, layout, codec string
+		channelCount             int
+	}{{"mkv", "7.1", "flac", 8}, {"mov", "7.1", "pcm_s24le", 8}, {"mkv", "hexadecagonal", "pcm_s16le", 16}} {
 		t.Run(test.extension+test.layout, func(t *testing.T) {
 			t.Parallel()
 			channels := programme + "|" + programme + strings.Repeat("|"+burst, test.channelCount-2)
 			title := probeTitle(t, generateFile(t, test.extension,
-				"-f lavfi -i aevalsrc=%s:c=%s:s=48000:d=4 -c:a pcm_s16le", channels, test.layout))
+				"-f lavfi -i aevalsrc=%s:c=%s:s=48000:d=4 -c:a %s", channels, test.layout, test.codec))
 			decodeLeft := func(runLength uint32) []float32 {
 				return decodeSamples(t, title.encodeTrack(t, firstAudioTrack, runLength))
 			}
