@@ -33,7 +33,7 @@ var Names = []string{
 	ClockHook, CommitHook, string(failpoint.SmallBuffers), string(failpoint.EagerSplits),
 	string(failpoint.LastWriteWins), string(failpoint.OneShardTooFew),
 	string(failpoint.AcknowledgeBeforeSync), string(failpoint.IndexOffByOne), string(failpoint.ReadyOffByOne),
-	string(failpoint.PurgeOfAllTitles), string(failpoint.CommitBeforeUpload),
+	string(failpoint.PurgeOfAllTitles), string(failpoint.CommitBeforeUpload), string(failpoint.URLIgnoresEpoch),
 }
 
 // BuildProgram compiles a playhead that supports the named patches into the absolute path
