@@ -43,7 +43,9 @@ paths:
     get:
       operationId: getTitle
       summary: Describe the current version of a title. The first request waits for its probe.
-      parameters: [{$ref: "#/components/parameters/id"}]
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+        - {name: X-Forwarded-Prefix, in: header, schema: {type: string}, description: "A proxy's path prefix, for the title's URLs."}
       responses:
         "200":
           description: The title.
