@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
@@ -227,6 +228,31 @@ func TestSeekInAJoinedSourceScansItsPassage(t *testing.T) {
 func lengthenSplice(splice *mediatest.Splice) *mediatest.Splice {
 	splice.GOPCount, splice.Start, splice.End = 6*splice.GOPCount, 6*splice.Start, 6*splice.End
 	return splice
+}
+
+func TestEditListThatHidesAChangeOfSets(t *testing.T) {
+	t.Parallel()
+	for name, firstGOPs := range map[string][]int{"one edit": {14}, "two edits": {14, 2}} {
+		for _, fillerBytes := range []int{0, overBudgetBytes} {
+			t.Run(fmt.Sprint(name, fillerBytes), func(t *testing.T) {
+				t.Parallel()
+				splice := newSplice("h264.mp4", 0, fillerBytes)
+				title := probeTitle(t, rewriteTrack(t, splice.Generate(t, "film.mp4"), 0, func(track *mp4.TrakBox) {
+					edits := track.Edts.Elst[0]
+					start, gopTicks := edits.Entries[0].MediaTime, 2*int64(track.Mdia.Mdhd.Timescale)
+					edits.Entries = nil
+					for _, gop := range firstGOPs {
+						edit := mp4.ElstEntry{SegmentDuration: 6000, MediaTime: start + int64(gop)*gopTicks, MediaRateInteger: 1}
+						edits.Entries = append(edits.Entries, edit)
+					}
+				}))
+				for index := range 3 * len(firstGOPs) {
+					file := title.playSegment(t, segment.Track360p, index)
+					require.True(t, splice.MatchesGOP(t, firstGOPs[index/3]+index%3, file), "segment %d", index)
+				}
+			})
+		}
+	}
 }
 
 func requireRefusal(t *testing.T, title *testTitle, track segment.Track, index int) {

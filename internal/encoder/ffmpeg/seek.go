@@ -79,11 +79,16 @@ func (r *titleReader) buildSeekNeed(kind encoder.ScanKind, instant time.Duration
 	} else if r.isFirstKeyframe(instant) {
 		return encoder.ScanNeed{}
 	}
-	return encoder.ScanNeed{Kind: kind, Until: instant - 2*keyframeTimeTolerance}
+	return encoder.ScanNeed{Kind: kind, Until: max(instant-2*keyframeTimeTolerance, time.Nanosecond)}
 }
 
 func (r *titleReader) isFirstKeyframe(instant time.Duration) bool {
-	return instant <= r.Data.Description.Video.Start-r.Data.Description.Origin+keyframeTimeTolerance
+	video := r.Data.Description.Video
+	start := video.Start
+	if track, isMP4 := r.Data.MP4[video.Index]; isMP4 && len(track.PageStarts) > 0 {
+		start = track.Timescale.ConvertToDuration(track.PageStarts[0] + track.Shift) // An edit list can hide the first GOPs.
+	}
+	return instant <= start-r.Data.Description.Origin+keyframeTimeTolerance
 }
 
 // assumeNoSetsBetweenKeyframes follows packets that do not fit the parameter sets of the latest seek.
@@ -113,11 +118,12 @@ func (r *titleReader) hasOnlyOpenGOPs(record encoder.ScanRecord) bool {
 // reportEmptyHeads advances the scanned range by the GOPs from the keyframe at the media time start up to that at end.
 // The job has read their packets, and has found no parameter set.
 func (r *titleReader) reportEmptyHeads(start, end time.Duration) {
-	if r.gate == nil || r.isPassage || r.Data.EditedVideo != nil || !r.Data.Description.Video.AwaitsAudit || start >= end {
+	if r.gate == nil || r.isPassage || r.Data.EditedVideo != nil || !r.Data.Description.Video.AwaitsAudit ||
+		end <= max(start, 2*keyframeTimeTolerance) {
 		return
 	}
 	r.gate.job.Scans.AddScanRecord(encoder.ScanRecord{
-		Kind: encoder.ScanKeyframes, Start: max(r.buildSeekNeed(encoder.ScanKeyframes, start).Until, 0), End: end - keyframeTimeTolerance,
+		Kind: encoder.ScanKeyframes, Start: r.buildSeekNeed(encoder.ScanKeyframes, start).Until, End: end - keyframeTimeTolerance,
 	})
 }
 

@@ -129,7 +129,9 @@ func (h *headScan) readHeads(extents []container.Extent) ([]packetHead, error) {
 }
 
 // scanHeads emits the records of the keyframes among extents. It reads them from sparse, and continues past damage.
-func (s *scanner) scanHeads(ctx context.Context, writer *recordWriter, extents []container.Extent, sparse *io.SectionReader) error {
+func (s *scanner) scanHeads(
+	ctx context.Context, writer *recordWriter, isAtStart bool, extents []container.Extent, sparse *io.SectionReader,
+) error {
 	scan := &headScan{
 		scanner: s, sparse: sparse, checked: source.NewReader(source.LimitReadAhead(ctx, 0), s.content.file),
 		authenticSets: slices.Clone(s.stream.ConfiguredSets),
@@ -139,8 +141,8 @@ func (s *scanner) scanHeads(ctx context.Context, writer *recordWriter, extents [
 	for index, extent := range extents {
 		if instant := extent.Start - writer.origin; isEdited {
 			break
-		} else if extent.StartsWithKeyframe && instant <= writer.start {
-			first = index
+		} else if extent.StartsWithKeyframe && instant <= writer.start && !isAtStart {
+			first = index // An edit list can hide keyframes before the start, which a scan from there includes.
 		} else if extent.StartsWithKeyframe && instant >= writer.end {
 			end = index + 1
 			break

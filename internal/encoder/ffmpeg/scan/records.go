@@ -125,7 +125,7 @@ func (s *scanner) scanRange(ctx context.Context, writer *recordWriter, isAtStart
 		if extents, err := s.listHeadExtents(math.MaxInt); err != nil {
 			return err
 		} else if len(extents) > 0 {
-			return s.scanHeads(ctx, writer, extents, source.NewReader(ctx, sparse))
+			return s.scanHeads(ctx, writer, isAtStart, extents, source.NewReader(ctx, sparse))
 		}
 	}
 	start := writer.origin + writer.start
