@@ -32,7 +32,9 @@ type RemuxRequest struct {
 	// Encode a replacement for the segment. The store then holds its bytes, never only its digest.
 	ShouldEncode bool `protobuf:"varint,5,opt,name=should_encode,json=shouldEncode,proto3" json:"should_encode,omitempty"`
 	// The caller has another worker to ask.
-	MayDecline    bool `protobuf:"varint,6,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	MayDecline bool `protobuf:"varint,6,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	// Build nothing, but wait for the pending_scan of the previous response, for at most half a second.
+	AwaitedScan   *Scan `protobuf:"bytes,7,opt,name=awaited_scan,json=awaitedScan,proto3" json:"awaited_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,66 @@ func (x *RemuxRequest) GetMayDecline() bool {
 	return false
 }
 
+func (x *RemuxRequest) GetAwaitedScan() *Scan {
+	if x != nil {
+		return x.AwaitedScan
+	}
+	return nil
+}
+
+// Scan mirrors encoder.ScanNeed.
+type Scan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	UntilNs       int64                  `protobuf:"varint,2,opt,name=until_ns,json=untilNs,proto3" json:"until_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scan) Reset() {
+	*x = Scan{}
+	mi := &file_workerpb_remux_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scan) ProtoMessage() {}
+
+func (x *Scan) ProtoReflect() protoreflect.Message {
+	mi := &file_workerpb_remux_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scan.ProtoReflect.Descriptor instead.
+func (*Scan) Descriptor() ([]byte, []int) {
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Scan) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Scan) GetUntilNs() int64 {
+	if x != nil {
+		return x.UntilNs
+	}
+	return 0
+}
+
 type RemuxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -122,6 +184,8 @@ type RemuxResponse struct {
 	NeedsEncode bool `protobuf:"varint,5,opt,name=needs_encode,json=needsEncode,proto3" json:"needs_encode,omitempty"`
 	// The request had may_decline, and urgent encodes need all cores. If it is set, no other field is.
 	IsDeclined bool `protobuf:"varint,6,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	// The segment cannot be published before this scan. If it is set, no other field is.
+	PendingScan *Scan `protobuf:"bytes,7,opt,name=pending_scan,json=pendingScan,proto3" json:"pending_scan,omitempty"`
 	// The segment.Epoch of the commit, if is_committed.
 	Epoch         uint32 `protobuf:"fixed32,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -130,7 +194,7 @@ type RemuxResponse struct {
 
 func (x *RemuxResponse) Reset() {
 	*x = RemuxResponse{}
-	mi := &file_workerpb_remux_proto_msgTypes[1]
+	mi := &file_workerpb_remux_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +206,7 @@ func (x *RemuxResponse) String() string {
 func (*RemuxResponse) ProtoMessage() {}
 
 func (x *RemuxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_remux_proto_msgTypes[1]
+	mi := &file_workerpb_remux_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +219,7 @@ func (x *RemuxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemuxResponse.ProtoReflect.Descriptor instead.
 func (*RemuxResponse) Descriptor() ([]byte, []int) {
-	return file_workerpb_remux_proto_rawDescGZIP(), []int{1}
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RemuxResponse) GetData() []byte {
@@ -200,6 +264,13 @@ func (x *RemuxResponse) GetIsDeclined() bool {
 	return false
 }
 
+func (x *RemuxResponse) GetPendingScan() *Scan {
+	if x != nil {
+		return x.PendingScan
+	}
+	return nil
+}
+
 func (x *RemuxResponse) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
@@ -215,7 +286,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_workerpb_remux_proto_msgTypes[2]
+	mi := &file_workerpb_remux_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +298,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_remux_proto_msgTypes[2]
+	mi := &file_workerpb_remux_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +311,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_workerpb_remux_proto_rawDescGZIP(), []int{2}
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{3}
 }
 
 type FaultResponse struct {
@@ -251,7 +322,7 @@ type FaultResponse struct {
 
 func (x *FaultResponse) Reset() {
 	*x = FaultResponse{}
-	mi := &file_workerpb_remux_proto_msgTypes[3]
+	mi := &file_workerpb_remux_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +334,7 @@ func (x *FaultResponse) String() string {
 func (*FaultResponse) ProtoMessage() {}
 
 func (x *FaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_remux_proto_msgTypes[3]
+	mi := &file_workerpb_remux_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,14 +347,14 @@ func (x *FaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultResponse.ProtoReflect.Descriptor instead.
 func (*FaultResponse) Descriptor() ([]byte, []int) {
-	return file_workerpb_remux_proto_rawDescGZIP(), []int{3}
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{4}
 }
 
 var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xde\x01\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\x9b\x02\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
@@ -291,7 +362,11 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12#\n" +
 	"\rshould_encode\x18\x05 \x01(\bR\fshouldEncode\x12\x1f\n" +
 	"\vmay_decline\x18\x06 \x01(\bR\n" +
-	"mayDecline\"\xf7\x01\n" +
+	"mayDecline\x12;\n" +
+	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScan\"5\n" +
+	"\x04Scan\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
+	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xb4\x02\n" +
 	"\rRemuxResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
@@ -299,7 +374,8 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\x12!\n" +
 	"\fneeds_encode\x18\x05 \x01(\bR\vneedsEncode\x12\x1f\n" +
 	"\vis_declined\x18\x06 \x01(\bR\n" +
-	"isDeclined\x12\x14\n" +
+	"isDeclined\x12;\n" +
+	"\fpending_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vpendingScan\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\aR\x05epoch\"\x0f\n" +
 	"\rProbeResponse\"\x0f\n" +
@@ -321,29 +397,32 @@ func file_workerpb_remux_proto_rawDescGZIP() []byte {
 	return file_workerpb_remux_proto_rawDescData
 }
 
-var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_workerpb_remux_proto_goTypes = []any{
 	(*RemuxRequest)(nil),         // 0: playhead.worker.v1.RemuxRequest
-	(*RemuxResponse)(nil),        // 1: playhead.worker.v1.RemuxResponse
-	(*ProbeResponse)(nil),        // 2: playhead.worker.v1.ProbeResponse
-	(*FaultResponse)(nil),        // 3: playhead.worker.v1.FaultResponse
-	(*schedulerpb.TitleRef)(nil), // 4: playhead.scheduler.v1.TitleRef
-	(*schedulerpb.Failure)(nil),  // 5: playhead.scheduler.v1.Failure
+	(*Scan)(nil),                 // 1: playhead.worker.v1.Scan
+	(*RemuxResponse)(nil),        // 2: playhead.worker.v1.RemuxResponse
+	(*ProbeResponse)(nil),        // 3: playhead.worker.v1.ProbeResponse
+	(*FaultResponse)(nil),        // 4: playhead.worker.v1.FaultResponse
+	(*schedulerpb.TitleRef)(nil), // 5: playhead.scheduler.v1.TitleRef
+	(*schedulerpb.Failure)(nil),  // 6: playhead.scheduler.v1.Failure
 }
 var file_workerpb_remux_proto_depIdxs = []int32{
-	4, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
-	5, // 1: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
-	0, // 2: playhead.worker.v1.RemuxService.Remux:input_type -> playhead.worker.v1.RemuxRequest
-	4, // 3: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
-	5, // 4: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
-	1, // 5: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
-	2, // 6: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
-	3, // 7: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
+	1, // 1: playhead.worker.v1.RemuxRequest.awaited_scan:type_name -> playhead.worker.v1.Scan
+	6, // 2: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
+	1, // 3: playhead.worker.v1.RemuxResponse.pending_scan:type_name -> playhead.worker.v1.Scan
+	0, // 4: playhead.worker.v1.RemuxService.Remux:input_type -> playhead.worker.v1.RemuxRequest
+	5, // 5: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
+	6, // 6: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
+	2, // 7: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
+	3, // 8: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
+	4, // 9: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_workerpb_remux_proto_init() }
@@ -357,7 +436,7 @@ func file_workerpb_remux_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_workerpb_remux_proto_rawDesc), len(file_workerpb_remux_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -69,7 +69,7 @@ func listSegmentDetails(explained client.SegmentExplanation) []string {
 		details = append(details, "committed in the store")
 	case client.StateUndemanded:
 		details = append(details, "no admitted window covers it")
-	case client.StateQueued, client.StateEncoding:
+	case client.StateQueued, client.StateEncoding, client.StateScanning:
 		deadline := fmt.Sprintf("deadline in %.2fs", explained.DeadlineSeconds)
 		if explained.DeadlineSeconds < 0 {
 			deadline = fmt.Sprintf("deadline passed %.2fs ago", -explained.DeadlineSeconds)

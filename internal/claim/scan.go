@@ -9,7 +9,8 @@ import (
 // ScanDemand is the need of an encode or a remux for a scan of its source.
 type ScanDemand struct {
 	Title segment.TitleRef
-	// Track is a scan track, in which the job needs an object at the index End or a later one.
+	// Track is a scan track, in which the job needs an object at the index End or a later one. If it is
+	// segment.TrackIndexRecord, the scheduler answers at once, and has the title indexed in the background.
 	Track segment.Track
 	End   uint32
 	// Slack is the time until the job's segment enters a must window.

@@ -2,10 +2,15 @@ package encoder
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
+
+// ErrNeedsFullProbe means that segments depend on packets that the probe has not read. The next version needs Indexer.IndexSource.
+var ErrNeedsFullProbe = fmt.Errorf("%w: the probe must read the whole source", segment.ErrSuperseded)
 
 // IndexStatus is the verdict of an index pass.
 type IndexStatus string
@@ -36,4 +41,10 @@ type Indexer interface {
 	IndexSource(
 		ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(offset int64) error,
 	) (IndexResult, error)
+}
+
+// CostEstimator is an Encoder that knows the CPU time of an encode without running it.
+type CostEstimator interface {
+	// EstimateCosts returns the time for each segment of job.
+	EstimateCosts(job Job) []time.Duration
 }

@@ -41,3 +41,10 @@ type ScanControl interface {
 	// AddScanRecord takes a range that the job has read itself, without Damage and Findings. It does not block, and can drop record.
 	AddScanRecord(record ScanRecord)
 }
+
+// Scanner is an Encoder whose jobs can need scans.
+type Scanner interface {
+	// Scan reads at least the media times from start up to end, and emits adjacent records in order.
+	// It uses only Title, File, Manifest and LoadIndexPage of job.
+	Scan(ctx context.Context, job Job, kind ScanKind, start, end time.Duration, emit func(ScanRecord) error) error
+}

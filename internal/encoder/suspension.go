@@ -1,6 +1,9 @@
 package encoder
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // Suspension tells a running encode to stop using CPU without losing its
 // progress. The zero value is not suspended, and a nil pointer never is.
@@ -32,4 +35,15 @@ func (s *Suspension) GetState() (isSuspended bool, changed <-chan struct{}) {
 		s.changed = make(chan struct{})
 	}
 	return s.isSuspended, s.changed
+}
+
+// WaitUntilResumed returns the error of ctx, once that is done or the encode is not suspended.
+func (s *Suspension) WaitUntilResumed(ctx context.Context) error {
+	for isSuspended, changed := s.GetState(); isSuspended && ctx.Err() == nil; isSuspended, changed = s.GetState() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }

@@ -1,8 +1,8 @@
 package segment
 
-// TrackAudit has an object at index 0 once an audit has found that the source matches the probe of the
-// version. Its other objects are the leases of audits. The value is part of the store's key format.
-const TrackAudit Track = 0x020
-
-// TrackPacketAudit is TrackAudit for the audit of every video packet.
-const TrackPacketAudit Track = 0x021
+// Release c36299b has written these tracks. Each has an object at index 0 if a scan of all keyframes, or of
+// all video packets, has found that the source matches the probe. The values are part of the store's key format.
+const (
+	TrackAudit       Track = 0x020
+	TrackPacketAudit Track = 0x021
+)

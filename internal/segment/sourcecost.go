@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -45,4 +46,22 @@ func (c SourceCosts) Get(offset uint32) SourceCost {
 func (c SourceCosts) Slice(offsets Range) SourceCosts {
 	end := min(offsets.End, c.Len())
 	return c[min(offsets.Start, end)*sourceCostSize : end*sourceCostSize]
+}
+
+// FindCostliest returns the offset of the segment with the longest pre-roll, and among those the most bytes.
+// It returns fallback if there are no elements.
+func (c SourceCosts) FindCostliest(fallback uint32) uint32 {
+	var highest SourceCost
+	var preroll time.Duration
+	for offset := range c.Len() {
+		cost := c.Get(offset)
+		if cost.Preroll == math.MaxUint8*prerollUnit {
+			cost.Preroll = max(cost.Preroll, preroll+Duration)
+		}
+		// The last segment is short, and has no successor.
+		if preroll = cost.Preroll; offset+1 < c.Len() && cmp.Or(cmp.Compare(preroll, highest.Preroll), cmp.Compare(cost.Bytes, highest.Bytes)) > 0 {
+			highest, fallback = cost, offset
+		}
+	}
+	return fallback
 }

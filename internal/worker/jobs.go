@@ -36,7 +36,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	timer := startStageTimer(started, stageOpen)
 	control := &job{cancel: cancel, timer: timer}
 	w.jobs[started.ID] = control
-	if started.Track != segment.TrackManifest && started.Part.Start == 0 {
+	if started.Track.Kind() != segment.KindMetadata && started.Part.Start == 0 {
 		w.encodesStarted[started.Tier].Inc()
 	}
 	if !started.Part.IsWhole() {
@@ -48,8 +48,20 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		Title: started.Title, Track: started.Track, Segments: started.Segments, Part: started.Part, NextParts: started.NextParts,
 		AudioTrack: started.AudioTrack, AudioSegments: started.AudioSegments, NeedsCompleteProbe: started.NeedsCompleteProbe,
 		Tier: started.Tier, IsBlocking: started.IsBlocking, Threads: threadCount, Suspension: &control.suspension,
-		IsDue:    started.Slack < segment.Duration,
-		Slack:    started.Slack,
+		IsDue: started.Slack < segment.Duration,
+		Slack: started.Slack, ScanStart: started.ScanStart,
+		RequestScan: w.newScanRequester(started.Title, started.Track, started.Segments.Start, started.Slack),
+		OnHeld: func(isHeld bool) {
+			w.update(func(now time.Duration) {
+				timer.recordElapsed()
+				timer.isHeld = isHeld
+				w.manager.HandleHeld(now, started.ID, isHeld)
+			})
+		},
+		GetBusyTime: func() (busyTime time.Duration) {
+			w.update(func(now time.Duration) { busyTime = w.manager.GetBusyTime(now, started.ID) })
+			return busyTime
+		},
 		OnOpened: func() { w.update(func(time.Duration) { timer.advancePhase(stageEncode) }) },
 		OnBlocked: func(isBlocked bool) {
 			w.update(func(now time.Duration) {
@@ -77,6 +89,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	}
 	w.goroutines.Go(func() {
 		defer cancel()
+		defer w.load.addClaim(started.Track)()
 		err := w.executor.Execute(ctx, task)
 		w.logFailure(ctx, started, err)
 		w.update(func(now time.Duration) {

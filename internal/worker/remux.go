@@ -17,9 +17,9 @@ import (
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/worker/executor"
 )
 
 const (
@@ -34,38 +34,36 @@ var errRequestEnded = errors.New("the request ended while its encode was queued"
 
 // Remuxer builds the segments of copied tracks. It follows executor.Executor.
 type Remuxer interface {
-	Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error)
+	Remux(ctx context.Context, request *workerpb.RemuxRequest, requestScan executor.ScanRequester) (*workerpb.RemuxResponse, error)
 	Probe(ctx context.Context, title segment.TitleRef) error
 }
 
 type remuxServer struct {
 	workerpb.UnimplementedRemuxServiceServer
 
-	lifetime        context.Context
-	node            *node.Node
-	remuxer         Remuxer
-	probeSlot       *semaphore.Weighted
-	replacementSlot *semaphore.Weighted
-	replacements    singleflight.Group
-	remuxPermits    *fairshare.Semaphore[string]
-	isBusy          func() bool
-	onFault         func(message string)
-	faultLimiter    rate.Sometimes
-	isHeavilyLoaded atomic.Bool
-	// hasRemuxed is set by each request, and reset by measureRemuxShare.
-	hasRemuxed                           atomic.Bool
+	*worker
+
+	remuxer                              Remuxer
+	probeSlot                            *semaphore.Weighted
+	replacementSlot                      *semaphore.Weighted
+	replacements                         singleflight.Group
+	remuxPermits                         *fairshare.Semaphore[string]
+	isBusy                               func() bool
+	onFault                              func(message string)
+	faultLimiter                         rate.Sometimes
+	isHeavilyLoaded                      atomic.Bool
 	remuxCount, remuxBytes, declineCount prometheus.Counter
 }
 
-func newRemuxServer(ctx context.Context, self *node.Node, config Config) *remuxServer {
-	metrics := promauto.With(self.Metrics)
+func newRemuxServer(owner *worker, config Config) *remuxServer {
+	metrics := promauto.With(owner.node.Metrics)
 	return &remuxServer{
-		node: self, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
-		lifetime: ctx, replacementSlot: semaphore.NewWeighted(1),
-		remuxPermits: fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
-		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
-		remuxCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
-		remuxBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
+		worker: owner, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
+		replacementSlot: semaphore.NewWeighted(1),
+		remuxPermits:    fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
+		faultLimiter:    rate.Sometimes{Interval: minFaultInterval},
+		remuxCount:      metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
+		remuxBytes:      metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
 		declineCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "playhead_remuxes_declined_total", Help: "Remuxes left to another worker during urgent encodes.",
 		}),
@@ -78,9 +76,10 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 		s.declineCount.Inc()
 		return &workerpb.RemuxResponse{IsDeclined: true}, nil
 	}
-	s.hasRemuxed.Store(true)
 	buildSegment := s.copySegment
-	if request.GetShouldEncode() {
+	if request.GetAwaitedScan() != nil {
+		buildSegment = s.runRequest
+	} else if s.load.requestCount.Add(1); request.GetShouldEncode() {
 		buildSegment = s.encodeReplacement
 	}
 	response, err := buildSegment(ctx, request)
@@ -96,7 +95,9 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil
 	}
-	s.remuxCount.Inc()
+	if len(response.GetData()) > 0 {
+		s.remuxCount.Inc()
+	}
 	s.remuxBytes.Add(float64(len(response.GetData())))
 	return response, nil
 }
@@ -107,7 +108,12 @@ func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRe
 		return nil, err
 	}
 	defer s.remuxPermits.Release(titleID, 1)
-	return s.remuxer.Remux(ctx, request)
+	return s.runRequest(ctx, request)
+}
+
+func (s *remuxServer) runRequest(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	return s.remuxer.Remux(ctx, request,
+		s.newScanRequester(request.GetTitle().Decode(), segment.Track(request.GetTrack()), request.GetIndex(), 0))
 }
 
 // encodeReplacement runs one encode at a time, shared by all requests for its segment. An encode that
@@ -122,7 +128,7 @@ func (s *remuxServer) encodeReplacement(ctx context.Context, request *workerpb.R
 			defer s.replacementSlot.Release(1)
 			ctx, cancel := context.WithTimeout(s.lifetime, replacementTimeout)
 			defer cancel()
-			return s.remuxer.Remux(ctx, request)
+			return s.runRequest(ctx, request)
 		})
 		if response, _ := result.(*workerpb.RemuxResponse); !errors.Is(err, errRequestEnded) || ctx.Err() != nil {
 			return proto.CloneOf(response), err // remuxCodec consumes each response.

@@ -1,15 +1,19 @@
 package worker
 
 import (
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	remuxLoadInterval, remuxLoadSpan = time.Second, 4
+	// initialRequestCost is the CPU time of a remux of 1 MB.
+	initialRequestCost = 8 * time.Millisecond
 	// maxRemuxShare leaves what the kernel gives an encode on a saturated core.
 	maxRemuxShare = 0.9
 	// Above lightRemuxShare, probes are a large part of the load. They then save CPU time instead of latency, and above
@@ -17,15 +21,39 @@ const (
 	lightRemuxShare, heavyRemuxShare = 0.1, 0.2
 )
 
+// remuxLoad counts the work that runs in the worker's own process. It is safe for concurrent use.
+type remuxLoad struct {
+	// requestCount counts the remuxes and scans, and passCount the index passes, of the current interval.
+	requestCount, passCount atomic.Int64
+	runningPassCount        atomic.Int64
+}
+
+// addClaim returns the function that ends the claim.
+func (l *remuxLoad) addClaim(track segment.Track) (endClaim func()) {
+	if track.IsScan() {
+		l.requestCount.Add(1)
+	} else if track == segment.TrackIndexRecord {
+		l.runningPassCount.Add(1)
+		l.passCount.Add(1)
+		return func() { l.runningPassCount.Add(-1) }
+	}
+	return func() {}
+}
+
 // measureRemuxShare keeps claim.Report.RemuxShare current for the worker's lifetime.
-// Encoders are child processes, so while remuxes arrive, the worker's own CPU time is taken to be theirs.
+// Encoders are child processes, so while remuxes or scans arrive, the worker's own CPU time is taken to be theirs.
+// An index pass takes the rest of its core, so during one their time is that which they had before.
 func (w *worker) measureRemuxShare(server *remuxServer, config Config) {
-	share := average.Moving{SampleCount: remuxLoadSpan}
+	share, requestCost := average.Moving{SampleCount: remuxLoadSpan}, average.Moving{Mean: float64(initialRequestCost)}
 	for previous := readCPUTime(); wait.Sleep(w.lifetime, remuxLoadInterval) == nil; {
-		current, usedCores := readCPUTime(), 0.0
-		if server.hasRemuxed.Swap(false) {
-			usedCores = float64(current-previous) / float64(remuxLoadInterval)
+		current, requestCount := readCPUTime(), float64(w.load.requestCount.Swap(0))
+		usedTime := float64(current - previous)
+		if hasPass := w.load.passCount.Swap(w.load.runningPassCount.Load()) > 0; hasPass || requestCount == 0 {
+			usedTime = min(usedTime, requestCount*requestCost.Mean)
+		} else {
+			requestCost.AddSample(usedTime/requestCount, remuxLoadSpan)
 		}
+		usedCores := usedTime / float64(remuxLoadInterval)
 		previous = current
 		spareCores := float64(max(config.Cores-config.Slots, 0))
 		share.AddSample(min(max(usedCores-spareCores, 0)/float64(config.Slots), maxRemuxShare), remuxLoadSpan)

@@ -59,6 +59,9 @@ func (w *worker) runStream(scheduler int, connection *grpc.ClientConn) error {
 			if err == nil && !outbox.IsClosed() {
 				w.manager.ApplyAssignment(now, scheduler, assignment)
 			}
+			for _, result := range assignment.ScanResults {
+				w.applyScanResultLocked(result)
+			}
 		})
 		return err
 	})

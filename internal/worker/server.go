@@ -25,7 +25,7 @@ func (w *worker) serveNodes(config Config) {
 	server := w.node.Transport.NewServer(
 		grpc.ForceServerCodecV2(remuxCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.WriteBufferSize(writeBufferBytes), grpc.NumStreamWorkers(handlerGoroutineCount))
-	remuxes := newRemuxServer(w.lifetime, w.node, config)
+	remuxes := newRemuxServer(w, config)
 	remuxes.onFault = func(message string) {
 		w.update(func(time.Duration) { w.remuxFaults = slices.Repeat([]string{message}, len(w.remuxFaults)) })
 	}

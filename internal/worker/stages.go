@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // stage is what a claim is doing until its first segment is ready, or its part is encoded.
@@ -20,22 +21,23 @@ const (
 	stageRead
 	stageEncode
 	stageSuspended
+	stageScan
 	stageTransfer
 	stageJoin
 	stagePublish
 	stageCount
 )
 
-var stageNames = [stageCount]string{"queue", "open", "read", "encode", "suspended", "transfer", "join", "publish"}
+var stageNames = [stageCount]string{"queue", "open", "read", "encode", "suspended", "scan", "transfer", "join", "publish"}
 
 // stageTimer measures the stages of one claim. The worker's mutex guards it.
 type stageTimer struct {
 	claim.Claim
 	durations [stageCount]time.Duration
-	// phase is stageCount once the timer has ended. isBlocked and isSuspended subdivide stageEncode.
-	phase                  stage
-	isBlocked, isSuspended bool
-	changedAt              time.Time
+	// phase is stageCount once the timer has ended. isBlocked, isSuspended and isHeld subdivide stageEncode.
+	phase                          stage
+	isBlocked, isSuspended, isHeld bool
+	changedAt                      time.Time
 }
 
 func newStageHistogram(metrics promauto.Factory) *prometheus.HistogramVec {
@@ -60,7 +62,9 @@ func startStageTimer(timed claim.Claim, phase stage) *stageTimer {
 // recordElapsed must precede each change of the timer's state.
 func (t *stageTimer) recordElapsed() {
 	current, now := t.phase, time.Now()
-	if current == stageEncode && t.isSuspended {
+	if current == stageEncode && t.isHeld {
+		current = stageScan
+	} else if current == stageEncode && t.isSuspended {
 		current = stageSuspended
 	} else if current == stageEncode && t.isBlocked {
 		current = stageRead
@@ -84,7 +88,7 @@ func (w *worker) reportStagesLocked(timer *stageTimer) {
 		return
 	}
 	for index, duration := range timer.durations {
-		if duration > 0 && timer.Tier == demand.Must {
+		if duration > 0 && timer.Tier == demand.Must && !timer.Track.IsScan() && timer.Track != segment.TrackIndexRecord {
 			w.stageSeconds.WithLabelValues(stageNames[index]).Observe(duration.Seconds())
 		}
 	}

@@ -82,6 +82,7 @@ type worker struct {
 	lifetime   context.Context
 	goroutines sync.WaitGroup
 	isDraining atomic.Bool
+	load       remuxLoad
 	peers      peerList
 	stalls     source.StallReporter
 
@@ -93,6 +94,8 @@ type worker struct {
 	// outboxes holds the outbox of the current stream to each scheduler.
 	outboxes []*stream.Outbox[claim.Report]
 	jobs     map[claim.ID]*job
+	// scanResults holds the channel for the answer to each scan demand.
+	scanResults map[*claim.ScanDemand]chan<- claim.ScanResult
 }
 
 // Run encodes claims until ctx is done, and then finishes and publishes the segments in progress.
@@ -136,6 +139,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		remuxFaults: make([]string, len(config.Schedulers)),
 		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
 		stalls:      config.Stalls,
+		scanResults: map[*claim.ScanDemand]chan<- claim.ScanResult{},
 		peers:       peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{

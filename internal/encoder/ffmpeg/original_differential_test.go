@@ -104,8 +104,7 @@ func (title *testTitle) seekBackwardsUntilFullProbe(t *testing.T) {
 	for end := title.Manifest.SegmentCount(); end > 0; end-- {
 		segments, err := title.encodeRun(t, track.Track, end-1, end)
 		if errors.Is(err, encoder.ErrNeedsFullProbe) {
-			title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
-			require.NoError(t, err)
+			title.indexSource(t)
 			return
 		}
 		require.NoError(t, err)

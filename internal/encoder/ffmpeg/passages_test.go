@@ -108,8 +108,7 @@ func TestPassageBetweenTwoSamplesNeedsAFullProbe(t *testing.T) {
 		recordingPart{8, 7, padded + " -output_ts_offset 8"}.generateSource(t, "ts")))
 	_, err := title.encodeRun(t, segment.Track360p, 3, 4)
 	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
-	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
-	require.NoError(t, err)
+	title.indexSource(t)
 	require.Equal(t, 15*time.Second, title.Manifest.Duration)
 	require.Equal(t, listNumbers(150, 200), title.decodeSegment(t, 3))
 }

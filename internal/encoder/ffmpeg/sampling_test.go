@@ -16,8 +16,7 @@ func (title *testTitle) requireFullProbe(t *testing.T, index uint32) {
 	t.Helper()
 	_, err := title.encodeRun(t, segment.Track360p, index, index+1)
 	require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
-	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
-	require.NoError(t, err)
+	title.indexSource(t)
 	title.encodeWithInit(t, segment.Track360p, index)
 }
 

@@ -70,10 +70,7 @@ func TestAudioSegmentNeedsThePacketsAfterIt(t *testing.T) {
 func TestRestoredChunkSupersedesTheProbeThatLackedIt(t *testing.T) {
 	t.Parallel()
 	title := newTestTitle(t, generateLargeSource(t, "mp4", "", 100)).loseMiddleChunk()
-	var err error
-	title.Probe, err = title.encoder.ProbeFully(t.Context(), segment.TitleRef{}, title.file)
-	require.NoError(t, err)
-	_, err = title.encodeRun(t, segment.Track360p, 0, 1)
+	_, err := title.indexSource(t).encodeRun(t, segment.Track360p, 0, 1)
 	require.NoError(t, err, "segment 0 does not need the chunk")
 
 	title.file.fault.Store(nil)

@@ -256,6 +256,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.expireTitles()
 	if d.statistics.rotateBuckets(now) {
 		d.broadcastOrphanedAdmissions()
+		d.withdrawEndedPasses()
 		d.queue.background.updateWaitingTitles(now, d.statistics.countBackgroundClaims(acceptedBuckets))
 	}
 }

@@ -112,7 +112,7 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 
 // waitsFor reports whether the viewer's gateway needs the failures of its segments at tier.
 func (v *viewer) waitsFor(tier demand.Tier) bool {
-	return tier <= demand.Soon || tier == demand.Background && v.IsJob
+	return tier <= demand.Soon || tier == demand.Background && v.IsJob && v.gateway != ownGateway
 }
 
 func (t *track) endBackoff() {

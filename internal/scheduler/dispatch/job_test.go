@@ -85,3 +85,13 @@ func TestDamageLaterInARunIsNoFaultOfItsWorker(t *testing.T) {
 	h.reportSlots(1, claim.IdleSlack)
 	require.True(t, h.IsWorkerHealthy(1))
 }
+
+func TestAWorkerCanRequestAnIndexPass(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	require.Empty(t, h.stateScans(1, claim.ScanDemand{Title: newTitle("a"), Track: segment.TrackIndexRecord}))
+	require.Len(t, h.scanResults, 1)
+	require.Empty(t, h.advanceTime(time.Minute, func() []claim.Claim { return h.stateScans(1) }), "no slot is idle")
+	h.failClaim(requireClaims(t, "a:0", h.reportSlots(1, claim.IdleSlack))[0])
+	require.Empty(t, h.advanceTime(10*time.Minute, func() []claim.Claim { return h.reportSlots(1, claim.IdleSlack) }))
+	require.Empty(t, h.failures)
+}

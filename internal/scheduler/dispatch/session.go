@@ -176,7 +176,7 @@ func (t *sessionTable) sendSessionState(current *viewer) {
 // title.
 func (t *sessionTable) sendOrphanedAdmissions(gateway GatewayID) {
 	for _, node := range t.unusedSessions {
-		if orphan := node.Value; orphan.hasLostGateway && orphan.account.GetState() == demand.Admitted {
+		if orphan := node.Value; gateway != ownGateway && orphan.hasLostGateway && orphan.account.GetState() == demand.Admitted {
 			t.effects.SendSessionState(gateway, orphan.id, demand.Admitted)
 		}
 	}

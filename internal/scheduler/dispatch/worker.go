@@ -94,7 +94,12 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 	for _, held := range sender.leases {
 		held.setHeld(now, slices.Contains(report.HeldClaims, held.ID))
 	}
-	d.scans.setDemands(sender, report.ScanDemands)
+	d.scans.setDemands(sender, slices.DeleteFunc(slices.Clone(report.ScanDemands), func(stated claim.ScanDemand) bool {
+		if !stated.Track.IsScan() {
+			d.requestPass(sender, stated)
+		}
+		return !stated.Track.IsScan()
+	}))
 	for _, outcome := range report.Outcomes {
 		d.leases.applyOutcome(sender, outcome)
 	}

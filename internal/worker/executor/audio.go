@@ -19,7 +19,7 @@ func (e *Executor) startAudioCopier(ctx context.Context, task Task, name string)
 		segments: task.AudioSegments, indexes: make(chan uint32, task.Segments.Len()+1), ended: make(chan struct{}),
 	}
 	// The scheduler learns of these segments from the store, and claims those that stay missing. That claim reports the error.
-	task.Track, task.monitor, task.Suspension = task.AudioTrack, nil, nil
+	task.Track, task.monitor, task.Suspension, task.OnHeld = task.AudioTrack, nil, nil, nil
 	task.OnEncoded, task.OnPublished = func(uint32, []byte) {}, func(uint32, error) {}
 	go func() {
 		defer close(copier.ended)

@@ -56,7 +56,7 @@ type Config struct {
 	MemoryLimit memory.Limit
 }
 
-// Task is one claim: a run of segments, or a probe if Track is segment.TrackManifest.
+// Task is one claim: a run of segments, or the probe, scan or index pass that publishes an object of a metadata track.
 type Task struct {
 	Title    segment.TitleRef
 	Track    segment.Track
@@ -66,6 +66,11 @@ type Task struct {
 	AudioSegments segment.Range
 	// NeedsCompleteProbe is that of claim.Claim.
 	NeedsCompleteProbe bool
+	// ScanStart is that of claim.Claim.
+	ScanStart   uint32
+	RequestScan ScanRequester
+	// GetBusyTime returns the time for which the task has had a core. Only an index pass needs it.
+	GetBusyTime func() time.Duration
 	// PartsToJoin, if set, holds the result of each part of the one segment, which then needs no encode.
 	PartsToJoin [][]byte
 	// Part, NextParts, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.
@@ -83,6 +88,8 @@ type Task struct {
 	OnOpened func()
 	// OnBlocked, if set, is called when the task starts and stops waiting for the source or the store.
 	OnBlocked func(isBlocked bool)
+	// OnHeld is called when the output starts and stops waiting for a scan. If it is nil, the task fails instead of waiting.
+	OnHeld func(isHeld bool)
 	// OnEncoded is called, before Execute returns, when a segment's encode ends.
 	// encodedPart is the result of a task for a part, and otherwise nil.
 	OnEncoded func(index uint32, encodedPart []byte)
@@ -120,9 +127,11 @@ type Executor struct {
 	// indexedManifests is used by findIndexedManifest.
 	indexedManifests *otter.Cache[cacheKey, bool]
 	upgrades         singleflight.Group
+	scanStates       *otter.Cache[cacheKey, *scanState]
+	// remuxCount is the number of remuxes in progress.
+	remuxCount atomic.Int64
 
 	remuxBudget     *fairshare.Semaphore[string]
-	audits          *auditRegistry
 	publishQueue    *semaphore.Weighted
 	digestOffers    *semaphore.Weighted
 	publishes       sync.WaitGroup
@@ -139,7 +148,7 @@ func New(config Config) *Executor {
 		remuxBudget:      fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
 		publishQueue:     semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
 		digestOffers:     semaphore.NewWeighted(maxDigestOfferCount),
-		publishContext:   publishContext, cancelPublishes: cancel, audits: newAuditRegistry(),
+		publishContext:   publishContext, cancelPublishes: cancel, scanStates: newScanStateCache(config.MemoryLimit),
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),
@@ -155,10 +164,16 @@ func (e *Executor) Close() {
 // Execute returns when the task's last encode ends, which frees the slot.
 // Cancelling ctx stops the encode, but finished segments are still published.
 func (e *Executor) Execute(ctx context.Context, task Task) error {
-	if task.Track == segment.TrackManifest {
+	switch {
+	case task.Track == segment.TrackManifest:
 		return e.useSource(ctx, task, e.probeTitle)
+	case task.Track == segment.TrackIndexRecord:
+		return e.useSource(ctx, task, e.indexTitle)
+	case task.Track.IsScan():
+		return e.useSource(ctx, task, e.scanSource)
+	default:
+		return e.useSource(ctx, task, e.encodeSegments)
 	}
-	return e.useSource(ctx, task, e.encodeSegments)
 }
 
 // useSource calls use with the name of the task's title, while task.file is open.
@@ -206,7 +221,7 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
 		NextParts: task.NextParts, LoadIndexPage: e.newPageLoader(task, manifest),
-		Scans: auditScans{e, task},
+		Scans: e.newScanControl(ctx, task, manifest),
 	}, nil
 }
 
@@ -219,6 +234,8 @@ func (e *Executor) encodeSegments(ctx context.Context, task Task, name string) e
 		return err
 	}
 	task.reportOpened()
+	// The next run can start on any worker.
+	defer e.storeFrontier(task, e.ensureScanState(task.Title), encoder.ScanKeyframes, segment.Duration)
 	publish := e.newPublisher(ctx, task)
 	switch {
 	case task.PartsToJoin != nil:

@@ -160,7 +160,7 @@ func TestRemuxesAreBoundedByTheMemoryLimit(t *testing.T) {
 		request := &workerpb.RemuxRequest{
 			Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), Index: index, ShouldPublish: true,
 		}
-		calls.Go(func() { _, _ = executor.Remux(ctx, request) })
+		calls.Go(func() { _, _ = executor.Remux(ctx, request, nil) })
 	}
 	calls.Wait()
 	require.Positive(t, remuxer.byteCount.Load())
@@ -185,7 +185,7 @@ func TestRebuildFromADamagedCopyIsAFailureOfTheWorker(t *testing.T) {
 	})
 	defer executor.Close()
 	_, err := executor.Remux(t.Context(),
-		&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)})
+		&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)}, nil)
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
 }
 

@@ -23,12 +23,13 @@ func formatSupersessionCause(failure error) []byte {
 func (e *Executor) probeFile(
 	ctx context.Context, prober encoder.Encoder, title segment.TitleRef, file source.File,
 ) (encoder.Probe, error) {
-	if fullProber, isFullProber := prober.(encoder.FullProber); isFullProber {
+	if _, isIndexer := prober.(encoder.Indexer); isIndexer {
 		// A purge removes the cause. This version is then superseded in the same way.
 		if needsFullProbe, err := e.guard.HasSupersessionCause(ctx, title, []byte(fullProbeCause)); err != nil {
 			return encoder.Probe{}, err
 		} else if needsFullProbe {
-			return fullProber.ProbeFully(ctx, title, file)
+			result, err := indexSource(ctx, prober, title, file, func(int64) error { return nil })
+			return result.Probe, err
 		}
 	}
 	return prober.Probe(ctx, title, file)

@@ -36,8 +36,8 @@ func (fullProber) Probe(context.Context, segment.TitleRef, source.File) (encoder
 	return encoder.Probe{}, nil
 }
 
-func (fullProber) ProbeFully(context.Context, segment.TitleRef, source.File) (encoder.Probe, error) {
-	return encoder.Probe{IndexPages: [][]byte{nil}}, nil
+func (fullProber) IndexSource(context.Context, segment.TitleRef, source.File, func(int64) error) (encoder.IndexResult, error) {
+	return encoder.IndexResult{Probe: encoder.Probe{Manifest: &segment.Manifest{}, IndexPages: [][]byte{nil}}}, nil
 }
 
 func TestProbeIsSampledOnlyIfNoGenerationAskedForAFullOne(t *testing.T) {

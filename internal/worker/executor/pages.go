@@ -74,7 +74,7 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 		return err
 	}
 	size := len(encodedManifest) + e.cachePages(task, manifest, probe.IndexPages)
-	return e.enqueuePublish(ctx, task, manifest.Index, size, func(ctx context.Context) error {
+	return e.enqueuePublish(ctx, task, task.Segments.Start, size, func(ctx context.Context) error {
 		return e.repeatAfterRestore(func(epoch uint64) error {
 			task := task
 			task.pagesEpoch = &epoch
@@ -83,7 +83,7 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 			if manifest.Index > 0 && pages.Wait() != nil {
 				return pages.Wait()
 			}
-			return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, manifest.Index, encodedManifest), pages.Wait())
+			return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, task.Segments.Start, encodedManifest), pages.Wait())
 		})
 	})
 }

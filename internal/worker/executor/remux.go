@@ -14,23 +14,32 @@ import (
 
 // Remux builds a segment of a copied track, and publishes it if request says so. It takes no slot
 // and bypasses the publish queue, so it never waits for an encode.
-func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest, requestScan ScanRequester) (*workerpb.RemuxResponse, error) {
+	ctx, cancel := context.WithCancel(ctx) // It ends the demand for scans.
+	defer cancel()
 	index, response := request.GetIndex(), &workerpb.RemuxResponse{}
 	task := Task{
 		Title: request.GetTitle().Decode(), Track: segment.Track(request.GetTrack()),
-		Segments: segment.Range{Start: index, End: index + 1}, isRebuild: !request.GetShouldPublish(),
+		Segments: segment.Range{Start: index, End: index + 1}, isRebuild: !request.GetShouldPublish(), RequestScan: requestScan,
+	}
+	if request.GetShouldEncode() {
+		task.OnHeld = func(bool) {} // A second encode would cost more than the wait.
 	}
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
 	}
-	return response, e.useSource(ctx, task, func(ctx context.Context, task Task, name string) error {
+	err := e.useSource(ctx, task, func(ctx context.Context, task Task, name string) error {
 		job, err := e.buildJob(ctx, task, name)
 		if err != nil {
 			return err
 		}
-		if !request.GetShouldPublish() {
+		if awaited := request.GetAwaitedScan(); awaited != nil {
+			return e.newScanControl(ctx, task, job.Manifest).pollScan(ctx, awaited)
+		} else if task.isRebuild {
 			job.Scans = nil
 		}
+		e.remuxCount.Add(1)
+		defer e.remuxCount.Add(-1)
 		weight := e.computeRemuxWeight(job, request.GetShouldEncode())
 		if err := e.remuxBudget.Acquire(ctx, task.Title.ID, weight); err != nil {
 			return err
@@ -60,6 +69,10 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*
 		}
 		return err
 	})
+	if pending, isPending := errors.AsType[*pendingScanError](err); isPending {
+		return &workerpb.RemuxResponse{PendingScan: &workerpb.Scan{Kind: uint32(pending.Kind), UntilNs: int64(pending.Until)}}, nil
+	}
+	return response, err
 }
 
 func (e *Executor) buildCopiedSegment(ctx context.Context, job encoder.Job, shouldEncode bool) (built []byte, err error) {

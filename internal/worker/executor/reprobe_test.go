@@ -135,7 +135,7 @@ func TestRebuildUsesTheManifestUnderWhichItsDigestWasStored(t *testing.T) {
 	rebuildSegment := func(stored string) (string, error) {
 		store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), segment.EncodeDigestRecord(segment.ComputeDigest([]byte(stored))))
 		response, err := executor.Remux(t.Context(),
-			&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)})
+			&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)}, nil)
 		return string(response.GetData()), err
 	}
 	for _, expectedCode := range []problem.Code{problem.SourceUnavailable, problem.VersionGone} {

@@ -31,28 +31,39 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 }
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
-	examineSource, index := e.probeSource, task.Segments.Start
+	runProbe, index := e.probeSource, task.Segments.Start
 	if index == segment.ProbeRevision {
-		examineSource = e.upgradeSource
+		runProbe = e.upgradeSource
 	} else if index > 0 {
 		return fmt.Errorf("the probe has index %d, expected 0 or %d", index, segment.ProbeRevision)
 	}
-	if index == 0 && !task.Title.Generation.IsFirst() {
-		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
-	}
 	task.reportOpened()
 	task.waitForComparison = task.file.StartComparison(ctx)
+	probe, err := e.examineSource(ctx, task, name, index == 0, runProbe)
+	if err != nil {
+		return err
+	}
+	return e.publishProbe(ctx, task, probe)
+}
+
+// examineSource completes the result of runProbe. isFirst means that it is for index 0 of segment.TrackManifest.
+func (e *Executor) examineSource(
+	ctx context.Context, task Task, name string, isFirst bool, runProbe func(context.Context, Task, string) (encoder.Probe, error),
+) (encoder.Probe, error) {
+	if isFirst && !task.Title.Generation.IsFirst() {
+		task.usedProbe.Store(&usedProbe{epoch: e.config.Store.GetEpoch()})
+	}
 	waitForEndChunks := sync.OnceValues(func() ([]string, error) { return e.findEndChunks(ctx, task, name) })
 	go func() { _, _ = waitForEndChunks() }()
-	probe, probeErr := examineSource(source.MarkSingleUse(ctx), task, name)
+	probe, probeErr := runProbe(source.MarkSingleUse(ctx), task, name)
 	endChunks, err := waitForEndChunks()
 	if err := cmp.Or(err, probeErr); err != nil {
-		return err
+		return probe, err
 	} else if probe.IsIncomplete && task.NeedsCompleteProbe {
-		return errIncompleteProbe
+		return probe, errIncompleteProbe
 	}
 	probe.Manifest.Origin.EndChunks = endChunks
-	return e.publishProbe(ctx, task, probe)
+	return probe, nil
 }
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {

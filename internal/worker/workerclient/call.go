@@ -43,6 +43,8 @@ type remuxCall struct {
 	request     *workerpb.RemuxRequest
 	key         segment.Key
 	routingHash uint64
+	// scanning is the latest worker whose response had a pending scan.
+	scanning atomic.Pointer[worker]
 
 	mutex sync.Mutex
 	// asked and failed include the workers that failed in earlier calls.
@@ -74,10 +76,15 @@ func (p *Pool) sendHedged(
 	response, err := call.runHedged(ctx)
 	p.recordDeclines(call.declineCount)
 	switch {
+	case response.GetPendingScan() != nil:
+		if err := call.waitForScan(ctx, response.GetPendingScan()); err != nil {
+			return nil, err
+		}
+		return p.sendHedged(ctx, request, key, routingHash)
 	case err == nil:
 		for member, failure := range call.failures {
-			// These two are states of the cluster, which a quarantine would make worse.
-			if code := problem.Code(failure.GetCode()); code != problem.Busy && code != problem.StoreFull {
+			// The first two are states of the cluster, which a quarantine would make worse. The last is one of the title.
+			if code := problem.Code(failure.GetCode()); code != problem.Busy && code != problem.StoreFull && code != problem.SourceDamaged {
 				go member.reportFault(failure)
 			}
 		}
@@ -85,8 +92,31 @@ func (p *Pool) sendHedged(
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
 	default:
-		return nil, call.lastFailure
+		return nil, p.reportDamage(ctx, request, call.lastFailure)
 	}
+}
+
+// reportDamage returns failure.
+func (p *Pool) reportDamage(ctx context.Context, request *workerpb.RemuxRequest, failure error) error {
+	if problem.GetCode(failure) == problem.SourceDamaged && p.OnDamage != nil {
+		p.OnDamage(ctx, request.GetTitle().Decode(), failure)
+	}
+	return failure
+}
+
+// waitForScan returns nil when the request should be repeated. The wait is neither hedged nor counted as the worker's latency.
+func (c *remuxCall) waitForScan(ctx context.Context, pending *workerpb.Scan) error {
+	request := proto.CloneOf(c.request)
+	for request.AwaitedScan = pending; request.GetAwaitedScan() != nil; {
+		pollContext, cancel := context.WithTimeout(ctx, minRequestTimeout)
+		// After an error, the repeated request finds a worker that answers.
+		response, _ := workerpb.NewRemuxServiceClient(c.scanning.Load().connection).Remux(pollContext, request)
+		if cancel(); response.GetFailure() != nil {
+			return problem.Errorf(problem.Code(response.GetFailure().GetCode()), "%s", response.GetFailure().GetMessage())
+		}
+		request.AwaitedScan = response.GetPendingScan()
+	}
+	return context.Cause(ctx)
 }
 
 // reportFault lets the schedulers quarantine a worker that fails where others succeed.
@@ -230,6 +260,9 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 	response, err := workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
 	if err == nil {
 		c.pool.silentCheckCount.Store(0)
+	}
+	if response.GetPendingScan() != nil {
+		c.scanning.Store(member)
 	}
 	return response, err
 }

@@ -35,6 +35,9 @@ type Unsealer interface {
 
 // Pool holds a connection to each worker. It is safe for concurrent use.
 type Pool struct {
+	// OnDamage, if set before the first call of Remux, receives each failure with problem.SourceDamaged.
+	OnDamage func(ctx context.Context, title segment.TitleRef, failure error)
+
 	transport rpc.Transport
 	unsealer  Unsealer
 	logger    *slog.Logger

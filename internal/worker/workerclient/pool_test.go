@@ -21,7 +21,8 @@ import (
 )
 
 // noAnswer makes a call last until it is cancelled, and declined declines it if it allows that.
-const noAnswer, declined problem.Code = "", "declined"
+// scanning has a pending scan, for which a wait takes a second.
+const noAnswer, declined, scanning problem.Code = "", "declined", "scanning"
 
 // stalledTitleID is the title whose calls last until they are cancelled.
 const stalledTitleID = "stalled"
@@ -48,6 +49,11 @@ func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxReque
 		switch w.codes[index] {
 		case noAnswer:
 			<-ctx.Done()
+		case scanning:
+			if request.GetAwaitedScan() != nil {
+				time.Sleep(time.Second)
+			}
+			return &workerpb.RemuxResponse{PendingScan: &workerpb.Scan{UntilNs: 1}}, nil
 		case declined:
 			return &workerpb.RemuxResponse{IsDeclined: request.GetMayDecline(), Data: []byte{byte(index)}}, nil
 		}
@@ -193,4 +199,24 @@ func TestFailureOfTheFirstWorkerCancelsNoHedge(t *testing.T) {
 	request := &workerpb.RemuxRequest{Title: &schedulerpb.TitleRef{Id: slowTitleID}}
 	_, _, err := startPool(t, 2, problem.SourceUnavailable).Remux(t.Context(), request, 0)
 	require.NoError(t, err)
+}
+
+func TestAWaitForAScanIsNeitherHedgedNorCountedAsLatency(t *testing.T) {
+	pool, startTime := startPool(t, 3, scanning, scanning, scanning), time.Now()
+	built, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	require.NoError(t, err)
+	require.Equal(t, "segment", string(built.Data))
+	require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "a hedge would have got the segment")
+	for _, member := range pool.workers {
+		require.Less(t, pool.estimateLatency(member), 50*time.Millisecond)
+	}
+}
+
+func TestOnlyDamageThatEveryWorkerFindsIsReported(t *testing.T) {
+	for workerCount, expectedCount := range map[int]int{2: 1, 3: 0} {
+		pool, reportCount := startPool(t, workerCount, problem.SourceDamaged, problem.SourceDamaged), 0
+		pool.OnDamage = func(context.Context, segment.TitleRef, error) { reportCount++ }
+		_, _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		require.Equal(t, expectedCount, reportCount)
+	}
 }
