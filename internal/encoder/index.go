@@ -3,7 +3,6 @@ package encoder
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -41,10 +40,4 @@ type Indexer interface {
 	IndexSource(
 		ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(offset int64) error,
 	) (IndexResult, error)
-}
-
-// CostEstimator is an Encoder that knows the CPU time of an encode without running it.
-type CostEstimator interface {
-	// EstimateCosts returns the time for each segment of job.
-	EstimateCosts(job Job) []time.Duration
 }

@@ -58,13 +58,15 @@ func findRefusal(manifest titles.Manifest, track segment.Track) string {
 
 // explainOriginal describes the copied segments at position, and then the tracks that cannot be copied.
 func (s *server) explainOriginal(
-	title segment.TitleRef, manifest titles.Manifest, position time.Duration,
+	c *call, title segment.TitleRef, manifest titles.Manifest, position time.Duration,
 ) []client.CopyExplanation {
 	explanations := []client.CopyExplanation{}
 	for _, track := range manifest.Original.Tracks {
 		index, state := manifest.GetTimeline(&track).FindIndex(position), client.StateUndemanded
 		if s.listReady(title, &track).Contains(index) {
 			state = client.StateReady
+		} else if scheduled, _ := s.Schedulers.Explain(c.getContext(), title.Key(track.Track, index)); scheduled.State == client.StateScanning {
+			state = client.StateScanning
 		}
 		explanations = append(explanations, client.CopyExplanation{Track: track.Track.String(), State: state, Index: index})
 	}

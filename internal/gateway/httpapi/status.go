@@ -143,7 +143,7 @@ func (s *server) explainPosition(c *call) error {
 		state.Track, state.Claims = info.Track.String(), replaceNil(state.Claims)
 		explanation.Segments = append(explanation.Segments, state)
 	}
-	explanation.Original = s.explainOriginal(title, manifest, convertFromSeconds(seconds, manifest.Duration))
+	explanation.Original = s.explainOriginal(c, title, manifest, convertFromSeconds(seconds, manifest.Duration))
 	return c.writeJSON(explanation)
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -17,12 +16,8 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-const (
-	// While remuxes are in progress, a pass sleeps passIdleRatio times as long as it has worked, up to maxPassPause at a time.
-	passIdleRatio, maxPassPause = 3, 200 * time.Millisecond
-	// seekPartCount is the number of parts for which segment.IndexRecord.SeekTime is computed.
-	seekPartCount = 4
-)
+// While remuxes are in progress, a pass sleeps passIdleRatio times as long as it has worked, up to maxPassPause at a time.
+const passIdleRatio, maxPassPause = 3, 200 * time.Millisecond
 
 // indexPass reads the source once, however many manifests are made of its result.
 type indexPass struct {
@@ -204,37 +199,12 @@ func (e *Executor) reloadManifest(ctx context.Context, task Task, name string) (
 	return e.loadTaskManifest(ctx, task, name)
 }
 
-// buildRecord times an encode of the costliest segment and the next one, at 720p or the highest rendition below.
 func (p *indexPass) buildRecord(ctx context.Context, probe encoder.Probe) segment.IndexRecord {
-	manifest, task := probe.Manifest, p.task
-	record := segment.IndexRecord{Damage: p.result.Detail, HasOriginal: manifest.FindTrack(segment.TrackOriginal) != nil}
-	video := cmp.Or(manifest.FindTrack(segment.Track720p), manifest.FindTrack(segment.Track360p))
-	if video == nil {
-		return record
-	}
-	start := manifest.SourceCosts.FindCostliest(manifest.SegmentCount() / 2)
-	job := encoder.Job{
-		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage, Track: video.Track,
-		Segments: segment.Range{Start: start, End: min(start+2, manifest.SegmentCount())},
-		Tier:     demand.Background, Threads: 1, Suspension: task.Suspension,
-	}
-	var times []time.Duration
-	if estimator, isEstimator := p.executor.config.Encoder.(encoder.CostEstimator); isEstimator {
-		times = estimator.EstimateCosts(job)
-	} else {
-		previous := task.GetBusyTime()
-		// A failure leaves the times of the earlier segments.
-		_ = p.executor.config.Encoder.Encode(ctx, job, func(uint32, []byte) error {
-			current := task.GetBusyTime()
-			times, previous = append(times, current-previous), current
-			return nil
-		})
-	}
-	if len(times) > 1 {
-		record.SegmentTime = min(times[0], times[1])
-	}
-	if len(times) > 0 {
-		record.SeekTime = times[0] - record.SegmentTime*(seekPartCount-1)/seekPartCount
-	}
+	task := p.task
+	record := segment.IndexRecord{Damage: p.result.Detail, HasOriginal: probe.Manifest.FindTrack(segment.TrackOriginal) != nil}
+	record.SeekTime, record.SegmentTime = encoder.MeasureEncodeTimes(ctx, p.executor.config.Encoder, encoder.Job{
+		Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
+		Suspension: task.Suspension,
+	}, task.GetBusyTime)
 	return record
 }

@@ -146,6 +146,11 @@ func (c scanControl) WaitForScan(ctx context.Context, need encoder.ScanNeed) (re
 		}
 		records = append(records, current...)
 	}
+	for _, record := range c.state.getFrontier(encoder.ScanPackets).Records {
+		if need.Kind == encoder.ScanKeyframes && record.Damage == "" {
+			records = append(records, record)
+		}
+	}
 	return slices.DeleteFunc(records, func(record encoder.ScanRecord) bool { return record.Start >= need.Until }), nil
 }
 

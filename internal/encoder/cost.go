@@ -1,0 +1,53 @@
+package encoder
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// seekPartCount is the number of parts for which segment.IndexRecord.SeekTime is computed.
+const seekPartCount = 4
+
+// CostEstimator is an Encoder that knows the CPU time of an encode without running it.
+type CostEstimator interface {
+	// EstimateCosts returns the time for each segment of job.
+	EstimateCosts(job Job) []time.Duration
+}
+
+// MeasureEncodeTimes returns SeekTime and SegmentTime of a segment.IndexRecord. It encodes the costliest segment
+// and the next one, at 720p or else 360p, with the Title, Manifest, File, LoadIndexPage and Suspension of job.
+// getBusyTime is the clock. The time of a segment that cannot be encoded is zero.
+func MeasureEncodeTimes(
+	ctx context.Context, measured Encoder, job Job, getBusyTime func() time.Duration,
+) (seekTime, segmentTime time.Duration) {
+	manifest := job.Manifest
+	video := cmp.Or(manifest.FindTrack(segment.Track720p), manifest.FindTrack(segment.Track360p))
+	if video == nil {
+		return 0, 0
+	}
+	start := manifest.SourceCosts.FindCostliest(manifest.SegmentCount() / 2)
+	job.Track, job.Tier, job.Threads = video.Track, demand.Background, 1
+	job.Segments = segment.Range{Start: start, End: min(start+2, manifest.SegmentCount())}
+	var times []time.Duration
+	if estimator, isEstimator := measured.(CostEstimator); isEstimator {
+		times = estimator.EstimateCosts(job)
+	} else {
+		previous := getBusyTime()
+		_ = measured.Encode(ctx, job, func(uint32, []byte) error {
+			current := getBusyTime()
+			times, previous = append(times, current-previous), current
+			return nil
+		})
+	}
+	if len(times) > 1 {
+		segmentTime = min(times[0], times[1])
+	}
+	if len(times) > 0 {
+		seekTime = times[0] - segmentTime*(seekPartCount-1)/seekPartCount
+	}
+	return seekTime, segmentTime
+}
