@@ -95,7 +95,9 @@ func (g *publishGate) addFindings(ctx context.Context, records []encoder.ScanRec
 	if len(all) == len(g.findings) {
 		return nil
 	}
-	heads := slices.DeleteFunc(slices.Clone(all), func(record encoder.ScanRecord) bool { return record.Kind != encoder.ScanKeyframes })
+	heads := slices.DeleteFunc(slices.Clone(all), func(record encoder.ScanRecord) bool {
+		return record.Kind != encoder.ScanKeyframes
+	})
 	before, beforeErr := applyFindings(ctx, g.job, g.findings)
 	after, afterErr := applyFindings(ctx, g.job, all)
 	afterHeads, headsErr := applyFindings(ctx, g.job, heads)

@@ -351,7 +351,8 @@ func TestOpenGOPsPlayPastAMissingChunkOnlyWithoutAJoin(t *testing.T) {
 			for _, matrix := range matrices {
 				fmt.Fprintln(&list, "file", writeTemporaryFile(t, "part.mp4", generateFile(t, "mp4", options, 80/len(matrices), matrix)))
 			}
-			title := probeTitle(t, generateFile(t, "mp4", "-f concat -safe 0 -i %s -c copy", writeTemporaryFile(t, "list.txt", list.Bytes())))
+			listPath := writeTemporaryFile(t, "list.txt", list.Bytes())
+			title := probeTitle(t, generateFile(t, "mp4", "-f concat -safe 0 -i %s -c copy", listPath))
 			require.Greater(t, title.file.Size(), int64(container.ReadBudgetBytes))
 			title.loseMiddleChunk().file.faultMargin = 2 << 20
 			title.playSegment(t, segment.Track360p, 3)

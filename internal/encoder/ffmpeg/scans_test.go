@@ -59,7 +59,9 @@ func (s *inlineScans) WaitForScan(ctx context.Context, need encoder.ScanNeed) ([
 // scanUntil returns the result of encoder.ScanControl.WaitForScan. Its reads do not count in file.readBytes.
 func (title *testTitle) scanUntil(ctx context.Context, need encoder.ScanNeed) ([]encoder.ScanRecord, error) {
 	job, file := title.newJob(segment.TrackManifest, 0, 1), title.file
-	uncounted := &memoryFile{data: file.data, isEncrypted: file.isEncrypted, sparseReader: file.sparseReader, faultMargin: file.faultMargin}
+	uncounted := &memoryFile{
+		data: file.data, isEncrypted: file.isEncrypted, sparseReader: file.sparseReader, faultMargin: file.faultMargin,
+	}
 	uncounted.fault.Store(file.fault.Load())
 	job.File = uncounted
 	var records []encoder.ScanRecord

@@ -46,8 +46,10 @@ func (r *titleReader) assumeKnownSets(start seek) {
 	// A source that has parameter sets in some keyframes is more likely to have them between keyframes too.
 	isSuspect := video.HasInBandSets && !start.isOpenGOP || len(video.InheritedSets) > 0 ||
 		container.InferPacketFormat(r.Data.Description).LengthSize == 0
-	current := assumption{ScanNeed: r.buildSeekNeed(encoder.ScanKeyframes, start.instant), subject: "the parameter sets of the video"}
-	current.isScanRestarted = !r.Data.GetIndex().HasStream(video.Index)
+	current := assumption{
+		ScanNeed: r.buildSeekNeed(encoder.ScanKeyframes, start.instant), subject: "the parameter sets of the video",
+		isScanRestarted: !r.Data.GetIndex().HasStream(video.Index),
+	}
 	if gap := r.probeGap; gap != nil && gap.offset < start.offset && (gap.isComplete || isSuspect) {
 		if start.offset != unknownOffset || r.isPassage {
 			r.gate.startCheck(func() error { return newUnreadChunkError(current.subject, gap.describeCause()) })
@@ -58,7 +60,7 @@ func (r *titleReader) assumeKnownSets(start seek) {
 		return
 	}
 	switch packetNeed := r.buildSeekNeed(encoder.ScanPackets, start.instant); {
-	case current.Kind == encoder.ScanPackets, isSuspect && start.offset == unknownOffset:
+	case current.Kind == encoder.ScanPackets, isSuspect && start.offset == unknownOffset: // The scan reads every packet anyway.
 	case isSuspect && start.offset <= 2*container.ReadBudgetBytes:
 		current.ScanNeed = packetNeed
 	case isSuspect:

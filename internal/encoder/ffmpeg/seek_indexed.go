@@ -70,22 +70,23 @@ func (r *titleReader) inspectKeyframes(
 	} else if r.inspectFirstKeyframe(keyframe, samples[0].Offset, start) && !r.fitsSets(content, excerpt, initialSets) {
 		r.assumeNoSetsBetweenKeyframes()
 	}
-	if excerpt.NextKeyframe != nil {
-		samples = append(slices.Clip(samples), *excerpt.NextKeyframe)
-	}
 	end := start
 	for index, sample := range samples {
-		isLastOfGOP := index+1 < len(samples) && samples[index+1].IsKeyframe
-		if index == len(excerpt.Samples) || !sample.IsKeyframe && (!isLastOfGOP || sample.Size > container.PacketPrefixBytes) {
-		} else if packet, err := summarizeHead(content, excerpt, stream, sample); err != nil {
-			break
-		} else if sets := packet.ListSets(); sample.IsKeyframe {
-			ownSets = append(ownSets, sets...)
-		} else if sets != nil {
-			break
+		next := excerpt.NextKeyframe
+		if index+1 < len(samples) {
+			next = &samples[index+1]
+		}
+		// Like a scan, it reads the keyframe of each GOP, and a small last packet.
+		isLastOfGOP := next != nil && next.IsKeyframe
+		if sample.IsKeyframe || isLastOfGOP && sample.Size <= container.PacketPrefixBytes {
+			packet, err := summarizeHead(content, excerpt, stream, sample)
+			if err != nil || !sample.IsKeyframe && packet.HasOtherSets(nil) {
+				break
+			}
+			ownSets = append(ownSets, packet.ListSets()...)
 		}
 		if isLastOfGOP && ownSets == nil {
-			end = excerpt.Timescale.ConvertToDuration(samples[index+1].PTS) - origin
+			end = excerpt.Timescale.ConvertToDuration(next.PTS) - origin
 		}
 	}
 	r.reportEmptyHeads(start, end)

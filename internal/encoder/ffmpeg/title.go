@@ -42,8 +42,6 @@ type titleReader struct {
 	inputStart atomic.Int64
 	// latestSeek is the latest argument of assumeKnownSets that has needed a scan.
 	latestSeek atomic.Pointer[seek]
-	// visitPacket, if set, is called concurrently with the bytes that summarizeSamples reads.
-	visitPacket func(payload []byte)
 }
 
 // newTitleReader opens job.File, which data describes: the whole source, or a passage of it.

@@ -148,8 +148,10 @@ func (r *Reader) buildProgramStreamInput(timeRange media.TimeRange) (input.Input
 	return in, nil
 }
 
+// KeepEveryPacket is the isDisposable function of a stream that needs all its packets.
 func KeepEveryPacket([]byte) (isDisposable bool) { return false }
 
+// BuildIndexedInput returns an input that pipes the packets that the index lists for timeRange.
 func (r *Reader) BuildIndexedInput(timeRange media.TimeRange) (input.Input, error) {
 	reader, video, isVideo := container.NewReader(r.Source), r.Data.Description.Video, timeRange.Kind == segment.KindVideo
 	excerpt, err := r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, timeRange)

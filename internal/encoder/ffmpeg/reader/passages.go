@@ -28,6 +28,7 @@ type Passage struct {
 	Data      TitleData
 }
 
+// GetEndOffset returns the offset in the source at which the passage ends.
 func (p Passage) GetEndOffset() int64 { return p.Ranges[len(p.Ranges)-1].End }
 
 // PassageFile implements source.File for a passage.
@@ -36,8 +37,10 @@ type PassageFile struct {
 	Ranges container.Passage
 }
 
+// Size implements source.File.
 func (f *PassageFile) Size() int64 { return f.Ranges.CountBytes() }
 
+// ReadAt implements source.File.
 func (f *PassageFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (count int, _ error) {
 	reader := source.NewReader(ctx, f.File) // The read plan in ctx has the offsets of the passage.
 	for _, current := range f.Ranges {
@@ -55,8 +58,10 @@ func (f *PassageFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (
 	return count, io.EOF
 }
 
+// NewSparseReader implements source.File.
 func (f *PassageFile) NewSparseReader(context.Context) *io.SectionReader { return nil }
 
+// ReadSidecars implements source.File.
 func (f *PassageFile) ReadSidecars(context.Context) ([]source.Sidecar, error) { return nil, nil }
 
 // BuildJob returns job with the file and the index pages of the passage.
@@ -73,6 +78,7 @@ type PaddedFile struct {
 	Padding container.Padding
 }
 
+// ReadAt implements source.File.
 func (f PaddedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	start, end := max(offset, f.Padding.Start), min(offset+int64(len(buffer)), f.Padding.End)
 	if start >= end {

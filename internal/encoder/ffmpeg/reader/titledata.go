@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
+// ErrTitleDataFormat means that the encoder data of a manifest does not have TitleDataFormat.
 var ErrTitleDataFormat = errors.New("another release wrote the encoder data of the manifest")
 
 // UnreadableSuffix describes the part of a title from its first unreadable chunk on.
@@ -96,6 +97,7 @@ func (d *TitleData) GetIndex() container.Index {
 	return d.MP4
 }
 
+// DecodeTitleData parses manifest.EncoderData. The caller owns the result.
 func DecodeTitleData(manifest *segment.Manifest) (data TitleData, _ error) {
 	if err := json.Unmarshal(manifest.EncoderData, &data); err != nil || data.Format != TitleDataFormat {
 		return data, ErrTitleDataFormat
