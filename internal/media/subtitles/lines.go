@@ -24,7 +24,8 @@ var (
 	// timingLine matches a timing line of SubRip or WebVTT up to its settings.
 	timingLine = regexp.MustCompile(`^\s*-?\d+:\S+\s*-->\s*\S+`)
 	// irregularTimingLine can also start with the counter. Its groups are the start, the arrow and the end.
-	irregularTimingLine = regexp.MustCompile(`^\s*(?:\d+\s+)?` + spacedTime + `\s*(` + spacedArrow + `)\s*` + spacedTime + `(?:\s|$)`)
+	irregularTimingLine = regexp.MustCompile(
+		`^\s*(?:\d+\s+)?` + spacedTime + `\s*(` + spacedArrow + `)\s*` + spacedTime + `(?:\s|$)`)
 	// damagedTimingLine matches a line that is no cue text, wherever it stands.
 	damagedTimingLine = regexp.MustCompile(fullTime + `\s*[\p{Pd}\s]*>|[\p{Pd}]\s*>\s*` + fullTime)
 	// timingFragment matches a line that is no cue text if it follows a counter.
@@ -52,7 +53,8 @@ func parseLines(text string, isWebVTT bool, parse func(io.Reader) (*astisub.Subt
 		switch {
 		case timings[index] != "":
 			lines[index] = timings[index]
-		case damagedTimingLine.MatchString(line) && !strings.HasPrefix(line, "NOTE"), followsCounter && timingFragment.MatchString(line):
+		case damagedTimingLine.MatchString(line) && !strings.HasPrefix(line, "NOTE"),
+			followsCounter && timingFragment.MatchString(line):
 			return nil, fmt.Errorf("line %d is an invalid timing line", index+1)
 		case !isWebVTT && isCounter(original, index) && precedesTiming(original[index+1:], timings[index+1:]):
 			lines[index] = ""

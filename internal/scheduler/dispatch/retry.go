@@ -51,7 +51,8 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 // No timeout ends that: a slow or stalled worker says nothing about the chunk.
 func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
 	failed := first.track.ensurePending(first.index).failure
-	isConfirmed := failed != nil && slices.ContainsFunc(failed.incompleteProbers, func(prober *worker) bool { return prober != holder })
+	isOther := func(prober *worker) bool { return prober != holder }
+	isConfirmed := failed != nil && slices.ContainsFunc(failed.incompleteProbers, isOther)
 	return !isConfirmed && len(t.pool.workers) > 1
 }
 

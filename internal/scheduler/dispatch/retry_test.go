@@ -174,7 +174,9 @@ func TestAnIncompleteProbeWaitsForAWorkerThatTakesNoClaims(t *testing.T) {
 		claims = append(h.failIncompleteProbe(claims[0]), h.advanceTime(time.Second, reportSlots)...)
 	}
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(h.failures[0]))
-	claims = h.advanceTime(5*time.Second, func() []claim.Claim { return append(h.reportSlots(1), h.reportSlots(2, claim.IdleSlack)...) })
+	claims = h.advanceTime(5*time.Second, func() []claim.Claim {
+		return append(h.reportSlots(1), h.reportSlots(2, claim.IdleSlack)...)
+	})
 	require.EqualValues(t, 2, h.holders[claims[0].ID])
 	require.False(t, claims[0].NeedsCompleteProbe)
 }

@@ -17,7 +17,8 @@ import (
 )
 
 // unsupportedExtensions are those of the subtitle files that only get a warning.
-const unsupportedExtensions = `sbv|sub|sup|smi|sami|ttml|ttml2|dfxp|itt|imsc|stl|scc|mcc|cap|pac|lrc|usf|jss|mpl2|srv[123]|json3|webvtt`
+const unsupportedExtensions = `sbv|sub|sup|smi|sami|ttml|ttml2|dfxp|itt|imsc|` +
+	`stl|scc|mcc|cap|pac|lrc|usf|jss|mpl2|srv[123]|json3|webvtt`
 
 var (
 	sidecarNamePattern        = regexp.MustCompile(`\.(?i:srt|vtt|ass|ssa|` + unsupportedExtensions + `)(\.age)?$`)

@@ -16,7 +16,8 @@ const (
 	maxSidecarBytes = 32 << 20
 )
 
-var errUnsupportedSidecar = problem.Errorf(problem.UnsupportedMedia, "only .srt, .vtt, .ass and .ssa files are read: convert it to one")
+var errUnsupportedSidecar = problem.Errorf(problem.UnsupportedMedia,
+	"only .srt, .vtt, .ass and .ssa files are read: convert it to one")
 
 // ReadSidecars sets Sidecar.Err for a file that is damaged, forbidden or over the limits,
 // so that it does not stop the title from playing.
