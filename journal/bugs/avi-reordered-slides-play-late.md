@@ -31,8 +31,8 @@ The review compares the delays. Sources at 25 fps keep their output, including a
 
 **Test.** `TestReorderedSlidesWithoutPresentationTimesKeepTheirTimes` checks every frame, and the first 6 s of the audio.
 
-**Open: no fix is possible.** Each packet has the time of an earlier frame, so the times of the last `ReorderDepth` frames are not stored. They get the distance
-of the first slides, or of one frame. `TestLastReorderedSlideKeepsAnIrregularTime` generates the same bytes from two times of the last slide, and is expected to fail.
+**No fix is possible, so the title has a warning.** Each packet has the time of an earlier frame, so the times of the last `ReorderDepth` frames are not stored. They get the distance
+of the first slides, or of one frame. `TestLastReorderedSlideKeepsAnIrregularTime` generates the same bytes from two times of the last slide, and checks that spacing.
 
 ## ASF at a constant low rate, and with 8 kHz audio
 
@@ -48,5 +48,5 @@ of the first slides, or of one frame. `TestLastReorderedSlideKeepsAnIrregularTim
 
 **Tests.** `TestSlowReorderedASFPlaysAsASourceWithoutReordering`, `TestMPEG2SlidesEveryTwoSecondsInASFKeepTheirTimes`.
 
-**Open: no fix was tried.** A delay under 200 ms stays, since removing it would replace the versions of all ordinary ASF with B-frames.
-`TestReorderedASFAtAnOrdinaryRateShowsItsFirstFrameOnce` is expected to fail.
+A delay under 200 ms first stayed, to keep the versions of ordinary ASF with B-frames. It is now always subtracted:
+`TestReorderedASFAtAnOrdinaryRateShowsItsFirstFrameOnce`.

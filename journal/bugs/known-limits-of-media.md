@@ -35,7 +35,6 @@ Each has a row in the README, which names a test.
 |---|---|
 | Silence that an earlier release stored for a chunk that is now lost | The readable bytes do not hold the answer |
 | Samples of a review miss a defect | A fix needs a read of the whole source. Not attempted |
-| Samples of frame rates miss a faster passage | [A fix was undone](sampled-probe-misses-jumps-and-rates.md) |
 | Displaced Matroska audio | [Narrowed](matroska-displaced-audio.md) |
 | An orientation message before an open GOP | [Narrowed](open-gop-loses-orientation.md) |
 

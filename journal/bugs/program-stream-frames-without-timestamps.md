@@ -1,4 +1,4 @@
-# Open: small frames of variable-rate MPEG-PS play early
+# Small frames of variable-rate MPEG-PS play early
 
 **Found by** the developers (models).
 
@@ -9,4 +9,6 @@
 
 The timestamps that are stored [are used](program-stream-ignores-stored-timestamp.md).
 
-**Test.** `TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes`, which is expected to fail.
+**Result.** Those frames have nominal spacing, and a title whose stored times show a pause has a warning.
+
+**Test.** `TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes`.

@@ -1,6 +1,6 @@
 # A jump or a faster passage between the samples of a probe
 
-**Found by** the developers (models), as limits of sampling. Jumps and short audio streams are fixed. Faster passages of large sources are open.
+**Found by** the developers (models), as limits of sampling. All are fixed: for faster passages, see [the frame grid](../frame-grid.md).
 
 **Symptom.** In MPEG-TS of 280 MiB, forward jumps of 11 to 16 s played as gaps. A 30 fps passage in 15 fps Matroska loses half its frames.
 
@@ -22,5 +22,5 @@ asks for a full probe. A cold seek in ordinary MPEG-TS took 0.27 s, against 0.30
 **Small Matroska** of 24 or 25 fps was scanned only if its header or first frames suggested a higher rate, so a 30 fps passage lost frames. Up to 32 MiB, the probe now reads the times of all blocks.
 That of 31 MB of MPEG-4 reads 29 MiB instead of 11, and takes 0.67 s instead of 0.62. H.264 was read whole already.
 
-**Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`, `TestShortStreamBetweenTheSamplesIsPlayed`, `TestFasterPassageOfSmallMatroskaKeepsItsFrames`.
-Expected to fail: `TestFasterPassageBetweenTheSamplesKeepsItsFrames`.
+**Tests.** `TestForwardJumpsBetweenTheSamplesAreRemoved`, `TestShortStreamBetweenTheSamplesIsPlayed`, `TestFasterPassageOfSmallMatroskaKeepsItsFrames`,
+`TestFasterPassageBetweenTheSamplesKeepsItsFrames`.

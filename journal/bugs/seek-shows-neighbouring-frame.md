@@ -1,4 +1,4 @@
-# A seek in Chromium shows a neighbouring frame (open)
+# A seek in Chromium shows a neighbouring frame
 
 - **Found by** the developers (models), in browser runs.
 - **Symptom:** in an original with B-frames below 10 fps, the frame before or after the right one shows until the next is due. The plain source file seeks correctly.
@@ -17,4 +17,6 @@
   | Negative composition offsets | 0, 0 | 0, 0 | An earlier run showed that ffmpeg then plays all video two frames late |
 
   A stop, or a delay of up to 2 s throughout the title, is worse than one wrong frame after a seek.
-- **Test:** `TestBrowsersPlayEveryFormatOfOriginal/seek_shows_neighbouring_frame`, expected to fail.
+- **Fix:** video with B-frames below 10 fps on average has no original, and is encoded. On a cluster that c36299b had filled, the 14 stored objects of
+  such an original kept their bytes after the upgrade, also with `--original-digest-only`.
+- **Test:** `TestSlowVideoWithBFramesHasNoOriginal`. The browser test now requires the exact frame at 1 fps, without B-frames.

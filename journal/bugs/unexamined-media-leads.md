@@ -1,9 +1,26 @@
-# Open: three wrong answers that were seen once
+# Three wrong answers that were seen once
 
-- **Found by** an independent tester (a model), who compared generated files with a sequential decode on clusters, up to 74fe60d. 97a6821 has each too.
-- **Symptoms:**
-  - H.264 with intra refresh, cut with `-ss -c copy`, has 12 to 22 corrupt frames in segment 0, with status 200.
-  - In slow H.264 in ASF whose audio or video starts 1 s late, the audio is 2 s late at 1 fps, and 0.4 s at 5 fps.
-  - One AVI of H.264 slides with B-frames plays 1 to 5 s early.
-- **Causes:** not examined. No fix was tried, and there is no test.
-- **A further lead:** after an upgrade from 97a6821, the review gave an intra-only AVI a new version, for dropped frames that were counted twice. Its old output was not checked.
+**Found by** an independent tester (a model), who compared generated files with a sequential decode on clusters. All three reproduce on c36299b, and are fixed.
+
+## H.264 that was cut within an intra refresh
+
+**Symptom.** 11 of 80 cuts with `-ss -c copy` started with 20 to 48 corrupt frames, as in ffmpeg's own decode, which reports no error.
+
+**Cause.** The decoder withholds frames for the count in the recovery point message. After some points, frames refer to missing pixels until the next refresh.
+
+**Fix.** The probe decodes the first packets alone, and again after a copy of themselves. Frames that differ depend on what preceded them. The title holds
+the first frame from which all are equal. In seven cuts, the differing frames had exactly the count of the corrupt ones. Only a source that starts with such a message pays the three processes.
+
+**Rejected.** Skipping one more period would lose correct frames in the other 69 cuts. Four times the message's count was too short a window: x264 states 8 frames for a period of 48.
+
+**Limit.** AVI has no timestamps for the copy, and stays as it was. **Test.** `TestCutWithinAnIntraRefreshHoldsItsFirstCompleteFrame`.
+
+## Late audio in ASF
+
+The decoder delay was subtracted only from audio that started with the video. It belongs to the video's timestamps, so it applies to all audio.
+**Test.** `TestSlowReorderedASFPlaysAsASourceWithoutReordering`.
+
+## Early slides in AVI
+
+[Both rules for slides](avi-reordered-slides-play-late.md) needed more packets than four slides have, and one needed two equal distances. Slides were up to
+10 s early, or late. The rules now compare the packets that exist. **Test.** `TestFewOrIrregularAVISlidesKeepTheirStoredTimes`.

@@ -17,7 +17,8 @@ import (
 )
 
 // numberedFrameFilter draws the frame number as the test signal does.
-const numberedFrameFilter = "format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)',scale=160:96:flags=neighbor,setsar=1,format=yuv420p"
+const numberedFrameFilter = "format=gray,geq='255*not(Y)*mod(floor(N/pow(2,X)),2)'," +
+	"scale=160:96:flags=neighbor,setsar=1,format=yuv420p"
 
 // buildTimeExpression returns the milliseconds of frame N, where times starts at firstNumber. ffmpeg limits the depth.
 func buildTimeExpression(times []float64, firstNumber int) string {
@@ -119,7 +120,8 @@ func TestFramesWithEqualTimestampsAreAllShown(t *testing.T) {
 
 func TestInvisibleVP8FramesDoNotRaiseTheRate(t *testing.T) {
 	t.Parallel()
-	const input = "-f lavfi -i testsrc2=s=96x64:d=4 -c:v libvpx -auto-alt-ref 1 -lag-in-frames 16 -enc_time_base 1:1000 -passlogfile %s -pass %d"
+	const input = "-f lavfi -i testsrc2=s=96x64:d=4 -c:v libvpx -auto-alt-ref 1 -lag-in-frames 16 " +
+		"-enc_time_base 1:1000 -passlogfile %s -pass %d"
 	logPath := t.TempDir() + "/pass"
 	generateFile(t, "webm", input, logPath, 1)
 	data := generateFile(t, "webm", input, logPath, 2)
@@ -209,7 +211,8 @@ func TestRemuxedRawStreamKeepsItsFrames(t *testing.T) {
 	const options = "-an -c:v libx264 -preset veryfast -sc_threshold 0 -b_strategy 0 -g 40"
 	for name, stream := range map[string][]byte{
 		"B-frames": signal{extension: "h264", options: options}.generateSource(t),
-		"late B-frames": slices.Concat(signal{extension: "h264", options: options + " -t 4.4 -b_strategy 1 -b-bias -90 -g 3"}.generateSource(t),
+		"late B-frames": slices.Concat(
+			signal{extension: "h264", options: options + " -t 4.4 -b_strategy 1 -b-bias -90 -g 3"}.generateSource(t),
 			signal{extension: "h264", options: options}.generateSource(t)),
 	} {
 		copied := writeTemporaryFile(t, "film.mp4", generateFile(t, "mp4", "-i %s -c copy", writeTemporaryFile(t, "film.h264", stream)))
@@ -264,6 +267,31 @@ func TestMXFShowsItsDisplayRectangle(t *testing.T) {
 			require.Equal(t, []int{test.expectedWidth, 360}, []int{title.Manifest.Tracks[0].Width, title.Manifest.Tracks[0].Height})
 			pixels := runFFmpeg(t, title.encodeWithInit(t, segment.Track360p, 0), "-i - -pix_fmt gray -f rawvideo -")
 			require.Less(t, slices.Max(pixels), byte(64), "the brightest pixel")
+		})
+	}
+}
+
+func TestSampledProbeFindsTheGridOfACompleteOne(t *testing.T) {
+	t.Parallel()
+	const input = "-f lavfi -i color=s=%dx2:r=24 -vf trim=end_frame=%d,%s"
+	stream := generateFile(t, "m2v", input+" -g 12 -bf 2", barCount, 1678, numberedFrameFilter)
+	for name, data := range map[string][]byte{
+		"pulldown": mergeMatroska(t, "%s --attach-file %s", writeTemporaryFile(t, "film.m2v", addPulldownFlags(stream, 0)),
+			writeTemporaryFile(t, "padding", bytes.Repeat([]byte{1}, container.ReadBudgetBytes))),
+		"jitter": padTransportStream(generateFile(t, "ts", input+",settb=1/1000,setpts='(N+0.45*sin(N*2.3)+sin(N/30))*1000/24' "+
+			"-fps_mode passthrough -enc_time_base 1:1000 -c:v libx264 -g 24", barCount, 1000, numberedFrameFilter),
+			0x100, 2*container.ReadBudgetBytes),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Greater(t, len(data), container.ReadBudgetBytes)
+			title := probeTitle(t, data)
+			sampled, numbers := title.Manifest, title.decodeSegment(t, title.Manifest.SegmentCount()-1)
+			expected := decodeFrameNumbers(t, data)
+			require.Equal(t, expected[len(expected)-1], numbers[len(numbers)-1], "the last frame")
+			complete := title.indexSource(t).Manifest
+			require.Equal(t, sampled.Tracks[0].FrameRate, complete.Tracks[0].FrameRate)
+			require.Equal(t, sampled.Duration, complete.Duration)
 		})
 	}
 }

@@ -26,14 +26,14 @@ const (
 // fitFrameGrid chooses the output rate of the video, and the source frame that each output frame shows.
 func (p *titleProbe) fitFrameGrid(ctx context.Context) (err error) {
 	description, video := p.data.Description, p.data.Description.Video
-	if slices.Contains(probe.ConstantRateFormats, description.Format) || video.HasUnorderedTimestamps || video.UntimedFrameCount > 0 ||
-		description.Format == media.FormatMPEGPS && !mpeg.CanDemultiplexVideo(description) {
+	if slices.Contains(probe.ConstantRateFormats, description.Format) || video.HasUnorderedTimestamps ||
+		video.UntimedFrameCount > 0 || description.Format == media.FormatMPEGPS && !mpeg.CanDemultiplexVideo(description) {
 		return nil
 	}
 	// A complete probe of such a source follows the rules of a sampled one, so that both tend to give the same output.
 	isLarge := p.source.Size() > container.ReadBudgetBytes && !p.data.MP4.HasStream(video.Index) && p.data.EditedVideo == nil
 	video.HasSampledTimes = isLarge && p.facts == nil
-	if video.FrameTimes == nil && (!video.HasSampledTimes || video.MayExceedFrameRate && description.Format != media.FormatMPEGPS) {
+	if video.FrameTimes == nil && (!video.HasSampledTimes || video.MayExceedFrameRate || description.Format == media.FormatMPEGPS) {
 		if video.FrameTimes, err = p.readFrameTimes(ctx); err != nil {
 			return err
 		}
@@ -50,7 +50,8 @@ func (p *titleProbe) fitFrameGrid(ctx context.Context) (err error) {
 func (p *titleProbe) readFrameTimes(ctx context.Context) (times []time.Duration, _ error) {
 	video := p.data.Description.Video
 	var starts []time.Duration
-	if video.HasSampledTimes {
+	// A program stream states its cadence in its pictures, so only the time of its last frame is in doubt.
+	if video.HasSampledTimes && p.data.Description.Format != media.FormatMPEGPS {
 		starts = video.ListSampleTimes(frameSampleCount)
 	}
 	switch {
@@ -65,7 +66,9 @@ func (p *titleProbe) readFrameTimes(ctx context.Context) (times []time.Duration,
 		return p.newScanner().ListPacketTimes(ctx, starts)
 	}
 	duration := min(probe.RateSampleFrameCount*video.SourceFrameDuration, maxFrameSampleDuration)
-	if starts = slices.Insert(starts, 0, video.Start); !video.HasSampledTimes {
+	if starts = slices.Insert(starts, 0, video.Start); video.HasSampledTimes {
+		starts = append(starts, max(video.End-duration, starts[len(starts)-1]))
+	} else {
 		for duration = frameBatchDuration; starts[len(starts)-1]+duration < video.End; {
 			starts = append(starts, starts[len(starts)-1]+duration)
 		}
@@ -96,9 +99,12 @@ func (p *titleProbe) readEditedFrameTimes() (times []time.Duration, _ error) {
 }
 
 // listExcerptTimes returns the timestamps of the packets from the keyframe before start up to end, or none if those are damaged.
-func (p *titleProbe) listExcerptTimes(index container.Index, video *media.Video, start, end time.Duration) (times []time.Duration, err error) {
+func (p *titleProbe) listExcerptTimes(
+	index container.Index, video *media.Video, start, end time.Duration,
+) (times []time.Duration, err error) {
 	var excerpt *container.Excerpt
-	if timeRange := (media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: start, End: end}); index.HasStream(video.Index) {
+	timeRange := media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: start, End: end}
+	if index.HasStream(video.Index) {
 		excerpt, err = index.FindExcerpt(container.NewReader(p.source), p.pages.LoadPage, timeRange)
 	} else {
 		excerpt, _, err = mpeg.FindVideoExcerpt(p.source, p.data.Description, timeRange)
@@ -152,8 +158,9 @@ func mergeCloseTimes(times []time.Duration, maxDistance time.Duration) (merged [
 
 // fitCommonFrameGrid gives videos, which are those of passages, the lowest rate at which each shows all its frames.
 func fitCommonFrameGrid(passages []reader.Passage, videos []*media.Video) {
+	compareRates := func(a, b *media.Video) int { return framegrid.CompareRates(a.FrameRate, b.FrameRate) }
 	for hasRisen := true; hasRisen; {
-		rate := slices.MaxFunc(videos, func(a, b *media.Video) int { return framegrid.CompareRates(a.FrameRate, b.FrameRate) }).FrameRate
+		rate := slices.MaxFunc(videos, compareRates).FrameRate
 		hasRisen = false
 		for _, passage := range passages {
 			if description := passage.Data.Description; description.Video != nil {

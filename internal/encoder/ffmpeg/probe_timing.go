@@ -27,16 +27,18 @@ func listTimingWarnings(description *media.Description) []string {
 	switch description.Format {
 	case "avi", "asf":
 		if video.ReorderDepth > 0 && (video.HasSparseEnd || 2*video.FlushedFrameDuration > 3*video.SourceFrameDuration) {
-			return []string{fmt.Sprintf("the container does not store the times of the last %d video frames, which follow at intervals of %s",
+			return []string{fmt.Sprintf("the container does not store the times of the last %d video frames, "+
+				"which follow at intervals of %s",
 				video.ReorderDepth, cmp.Or(video.FlushedFrameDuration, video.SourceFrameDuration).Round(time.Millisecond))}
 		}
 	case media.FormatMPEGPS:
 		hasPause := video.UntimedFrameCount > 0 && description.DeclaredDuration > video.End-video.Start+time.Second
-		for index := 1; index < len(video.FrameTimes); index++ {
+		for index := 1; index < len(video.FrameTimes) && !video.HasSampledTimes; index++ {
 			hasPause = hasPause || video.FrameTimes[index]-video.FrameTimes[index-1] > pauseFactor*video.SourceFrameDuration
 		}
 		if hasPause {
-			return []string{fmt.Sprintf("the container stores one timestamp for each packet, so further video frames in it follow at intervals of %s",
+			return []string{fmt.Sprintf("the container stores one timestamp for each packet, "+
+				"so further video frames in it follow at intervals of %s",
 				video.SourceFrameDuration.Round(time.Millisecond))}
 		}
 	}

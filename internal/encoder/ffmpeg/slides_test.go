@@ -131,7 +131,9 @@ func TestFewOrIrregularAVISlidesKeepTheirStoredTimes(t *testing.T) {
 	}{
 		"four slides":               {"", []int{0, 125, 250, 375}, []int{0, 125, 250, 375}},
 		"four slides without audio": {" -an", []int{0, 125, 250, 375}, []int{0, 125, 250, 375}},
-		"irregular slides":          {"", []int{0, 25, 150, 200, 330, 400, 430, 460, 490}, []int{0, 25, 150, 200, 330, 400, 430, 455, 480}},
+		"irregular slides": {
+			"", []int{0, 25, 150, 200, 330, 400, 430, 460, 490}, []int{0, 25, 150, 200, 330, 400, 430, 455, 480},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -186,7 +186,8 @@ func listRates(current segment.FrameRate, times []time.Duration, needsHeadroom b
 	}
 	sampled, queued = []segment.FrameRate{current}, []segment.FrameRate{roundUp(30), roundUp(36), roundUp(48), roundUp(maxRate)}
 	if span := times[len(times)-1] - times[0]; !needsHeadroom && span > 0 {
-		mean := segment.FrameRate{Frames: int64(math.Round(float64(len(times)-1) / span.Seconds() * meanDenominator)), Seconds: meanDenominator}
+		meanRate := float64(len(times)-1) / span.Seconds()
+		mean := segment.FrameRate{Frames: int64(math.Round(meanRate * meanDenominator)), Seconds: meanDenominator}
 		sampled, queued = append(sampled, mean), append(queued, current, roundUp(queueHeadroom*convertToFloat(current)))
 	}
 	if current.Seconds == 1001 && convertToFloat(current) >= MinCinemaRate { // Film can alternate with NTSC video.

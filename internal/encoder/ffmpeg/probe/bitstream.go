@@ -224,5 +224,6 @@ func (s Scanner) visitUnorderedFrames(
 			visit(frame, index, previousTime-presentationTime)
 		}
 		index, previousTime = index+1, presentationTime
-	}, "-read_intervals", readIntervals, "-skip_loop_filter", "all", "-fflags", "+nofillin", "-show_entries", "frame=pts_time,pkt_dts_time")
+	}, "-read_intervals", readIntervals, "-skip_loop_filter", "all", "-fflags", "+nofillin",
+		"-show_entries", "frame=pts_time,pkt_dts_time")
 }

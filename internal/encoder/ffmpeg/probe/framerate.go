@@ -107,7 +107,8 @@ func chooseStreamFrameRate(report *streamReport, format string, duration time.Du
 		return rate, total / count // ffprobe has reported the bitstream's tick rate, a multiple of the frame rate.
 	}
 	// Below 24 fps the output rate is a multiple too. In a constant rate format, a faster passage would then go unnoticed.
-	if ticks := report.BaseFrameRate; report.Codec == "mpeg4" && !slices.Contains(ConstantRateFormats, format) && format != media.FormatMPEGPS {
+	if ticks := report.BaseFrameRate; report.Codec == "mpeg4" && !slices.Contains(ConstantRateFormats, format) &&
+		format != media.FormatMPEGPS {
 		exact := ratio{ticks.numerator, ticks.denominator * int64(math.Round(ticks.getValue()/measured))}
 		if exact.denominator > ticks.denominator && (total-count*convertSeconds(1/exact.getValue())).Abs() <= tolerance {
 			return chooseFrameRate(exact, exact)
@@ -144,7 +145,7 @@ func MultiplyFrameRate(video *media.Video) {
 	}
 }
 
-// ListPacketTimes returns the presentation timestamps of the video packets at the start and at each of positions.
+// ListPacketTimes returns the presentation timestamps of the video packets at both ends and at each of positions.
 // If positions is nil, it reads every packet.
 func (s Scanner) ListPacketTimes(ctx context.Context, positions []time.Duration) ([]time.Duration, error) {
 	video := s.Description.Video
@@ -167,7 +168,8 @@ func (s Scanner) ListPacketTimes(ctx context.Context, positions []time.Duration)
 	}
 	readIntervals := wholeSource
 	if positions != nil {
-		readIntervals = fmt.Sprint("%+#", RateSampleFrameCount, ",", formatPositions(positions, RateSampleFrameCount))
+		readIntervals = fmt.Sprint("%+#", RateSampleFrameCount, ",", formatPositions(positions, RateSampleFrameCount),
+			",", (video.End - time.Second).Microseconds(), "us%")
 	}
 	err := addTimes(readIntervals)
 	if problem.GetCode(err) == problem.SourceDamaged {

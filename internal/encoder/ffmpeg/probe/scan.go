@@ -11,12 +11,9 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/media/container"
 )
 
 const (
-	// scanIntervalCount is the number of evenly spaced positions at which a larger source is read.
-	scanIntervalCount = 16
 	// wholeSource is a read interval of ffprobe.
 	wholeSource = "%"
 )
@@ -47,15 +44,6 @@ type Scanner struct {
 	Runner      *process.Runner
 	Source      *io.SectionReader
 	Description *media.Description
-}
-
-func (s Scanner) isComplete() bool {
-	return s.Source.Size() <= container.ReadBudgetBytes || s.Description.Video.End <= s.Description.Video.Start
-}
-
-// formatIntervals returns ffprobe's read intervals for packetCount packets at each position.
-func (s Scanner) formatIntervals(packetCount int) string {
-	return fmt.Sprint("%+#", packetCount, ",", formatPositions(s.Description.Video.ListSampleTimes(scanIntervalCount), packetCount))
 }
 
 func formatPositions(positions []time.Duration, packetCount int) string {
