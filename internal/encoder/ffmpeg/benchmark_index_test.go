@@ -8,12 +8,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media/remux"
-	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -47,33 +46,23 @@ func BenchmarkIndexSource(b *testing.B) {
 	}
 	title := &testTitle{}
 	title.openEncoder(b, Config{CopyLimits: remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond}})
-	var sourceBytes, readBytes float64
+	var file source.File
+	var result encoder.IndexResult
+	var readBytes float64
 	startCPUTime := readCPUTime(b)
 	for b.Loop() {
-		registry := prometheus.NewRegistry()
-		catalog, err := archive.Open(archive.Config{
-			Location: *archiveLocation, IdentityFiles: strings.Fields(*identityPath), Metrics: registry,
-		})
-		require.NoError(b, err)
-		revision, err := catalog.GetRevision(b.Context(), *indexedName)
-		require.NoError(b, err)
-		file, err := catalog.Open(b.Context(), *indexedName, revision)
-		require.NoError(b, err)
-		result, err := title.encoder.IndexSource(sealed.WithDigestStore(b.Context(), &memoryDigests{}), segment.TitleRef{}, file, func(int64) error { return nil })
-		require.NoError(b, err)
-		require.Equal(b, encoder.IndexOK, result.Status, result.Detail)
-		families, err := registry.Gather()
-		require.NoError(b, err)
-		for _, family := range families {
-			if family.GetName() == "playhead_source_read_bytes_total" {
-				readBytes += family.GetMetric()[0].GetCounter().GetValue()
-			}
-		}
-		sourceBytes += float64(file.Size())
+		var countReadBytes func() float64
+		config := archive.Config{Location: *archiveLocation, IdentityFiles: strings.Fields(*identityPath)}
+		file, countReadBytes = openArchivedFile(b, config, *indexedName)
+		result = title.runIndexPass(sealed.WithDigestStore(b.Context(), &memoryDigests{}), b, file)
+		readBytes += countReadBytes()
 	}
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	sourceBytes := float64(b.N) * float64(file.Size())
 	b.ReportMetric(sourceBytes/1e9/(readCPUTime(b)-startCPUTime).Seconds(), "GB/cpu-s")
 	b.ReportMetric(readBytes/sourceBytes, "read-ratio")
 	b.ReportMetric(float64(usage.Maxrss)*1024/1e6, "peak-MB")
+	require.Equal(b, encoder.IndexOK, result.Status, result.Detail)
+	title.requireSameOutput(b, file, result.Probe)
 }
