@@ -134,6 +134,8 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 	head := p.source
 	if p.tables != nil {
 		head = p.tables.TruncateTables(p.source)
+	} else if err := p.scanMXF(ctx); err != nil {
+		return err
 	}
 	description, err := probe.Describe(ctx, p.runner, head)
 	if p.data.Description = description; err != nil || !description.IsMPEG() {

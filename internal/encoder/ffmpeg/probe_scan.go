@@ -2,12 +2,14 @@ package ffmpeg
 
 import (
 	"context"
+	"io"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
+	"github.com/dimora/playhead/internal/media/container/mxf"
 )
 
 func (p *titleProbe) newScanner() probe.Scanner {
@@ -48,6 +50,20 @@ func (p *titleProbe) finishPass() (err error) {
 		_, err = p.pass.Finish()
 	}
 	return err
+}
+
+// scanMXF precedes the description of MXF in an index pass, because ffprobe reads each partition of the file.
+func (p *titleProbe) scanMXF(ctx context.Context) error {
+	if p.pass == nil || p.isSmall() {
+		return nil
+	} else if start, err := container.NewHeaderReader(p.source).ReadRange(0, 4); err != nil || !mxf.HasSignature(start) {
+		return err
+	}
+	head, err := probe.Describe(ctx, p.runner, io.NewSectionReader(p.source, 0, scan.HeadBytes))
+	if err != nil {
+		return p.finishPass() // The description of the whole source has the same error, unless the head is too short.
+	}
+	return p.scanAllPackets(ctx, &reader.TitleData{Description: head}, nil, nil)
 }
 
 // findMatroskaPassages reads the whole source if only that can show where recordings were joined.

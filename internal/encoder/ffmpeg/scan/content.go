@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -14,6 +15,8 @@ import (
 )
 
 const (
+	// HeadBytes is the size of the start of a file that a pass still holds after it has read all of that.
+	HeadBytes = 2 * sequential.PieceBytes
 	// progressBytes is the distance between two reports of progress.
 	progressBytes = 4 << 20
 	// The search for the end of a gap takes steps of minGapStepBytes or more. Within a pass, they stay in its window.
@@ -24,8 +27,9 @@ const (
 
 // Content gives a scan the bytes of a file, with zeros in place of missing and damaged chunks. It is safe for concurrent use.
 type Content struct {
-	ctx  context.Context
-	file source.File
+	// ctx is that of the pass, if there is one, and outerContext never is.
+	ctx, outerContext context.Context
+	file              source.File
 	// pass is nil if the reads go through the cache.
 	pass           *sequential.Pass
 	reportProgress func(offset int64) error
@@ -39,13 +43,13 @@ type Content struct {
 
 // OpenContent returns a Content whose reads go through the cache.
 func OpenContent(ctx context.Context, file source.File) *Content {
-	return &Content{ctx: ctx, file: file}
+	return &Content{ctx: ctx, outerContext: ctx, file: file}
 }
 
 // StartPass returns a Content that loads each byte of a whole file once. reportProgress can be nil. The caller must Close it.
 func StartPass(ctx context.Context, file source.File, reportProgress func(offset int64) error) *Content {
-	ctx, pass := sequential.Start(ctx)
-	return &Content{ctx: ctx, file: file, pass: pass, reportProgress: reportProgress}
+	passContext, pass := sequential.Start(ctx)
+	return &Content{ctx: passContext, outerContext: ctx, file: file, pass: pass, reportProgress: reportProgress}
 }
 
 // Close ends the loads of a pass.
@@ -60,7 +64,7 @@ type headFile struct {
 }
 
 func (f headFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	if offset+int64(len(buffer)) <= 2*sequential.PieceBytes { // The pass keeps two pieces.
+	if offset+int64(len(buffer)) <= HeadBytes {
 		ctx = f.passContext
 	}
 	return f.File.ReadAt(ctx, buffer, offset)
@@ -71,14 +75,25 @@ func (c *Content) OpenView() *io.SectionReader { return io.NewSectionReader(c, 0
 
 // openStrictView is OpenView, but its reads fail in a gap.
 func (c *Content) openStrictView() *io.SectionReader {
-	return io.NewSectionReader(strictContent{c}, 0, c.file.Size())
+	return io.NewSectionReader(strictContent{c, math.MaxInt64}, 0, c.file.Size())
 }
 
-type strictContent struct{ *Content }
+// openProcessView is openStrictView for ffmpeg, whose read of an index at the end must not make the pass skip the packets.
+func (c *Content) openProcessView() *io.SectionReader {
+	return io.NewSectionReader(strictContent{c, sequential.PieceBytes}, 0, c.file.Size())
+}
+
+type strictContent struct {
+	*Content
+	maxSkippedBytes int64
+}
 
 func (c strictContent) ReadAt(buffer []byte, offset int64) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if offset-c.readEnd > c.maxSkippedBytes {
+		return c.file.ReadAt(c.outerContext, buffer, offset)
+	}
 	return c.readLocked(buffer, offset)
 }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -17,10 +16,8 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/container/avi"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
-	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -28,8 +25,6 @@ import (
 const (
 	// sourceStart is the start of a scan that omits nothing.
 	sourceStart = time.Duration(math.MinInt64 / 2)
-	// payloadStepBytes is the size of one read of a video stream with start codes.
-	payloadStepBytes = 64 << 10
 	// A bisection of an MPEG stream ends at minBisectionBytes, and at least mpegStartMargin before its target.
 	minBisectionBytes, mpegStartMargin = 1 << 20, 2 * time.Second
 )
@@ -115,14 +110,6 @@ func (s *scanner) setConfiguration(configuration []byte) {
 
 func (s *scanner) isIndexed() bool { return len(s.mp4Index) > 0 || s.Data.Matroska != nil }
 
-// hasOwnParser reports whether scanChunks finds the video of the container.
-func (s *scanner) hasOwnParser() bool {
-	description := s.Data.Description
-	videoCount := len(slices.DeleteFunc(slices.Clone(description.Listed),
-		func(stream media.ListedStream) bool { return stream.Type != "video" }))
-	return s.video != nil && s.lengthSize == 0 && (description.Format == "avi" || description.Format == "mxf" && videoCount == 1)
-}
-
 // scanPackets passes the visitors all packets from the timestamp start on, and can begin earlier.
 // It passes none if the container has no parser here, unless the video has parameter sets.
 func (s *scanner) scanPackets(ctx context.Context, start time.Duration) (err error) {
@@ -133,10 +120,10 @@ func (s *scanner) scanPackets(ctx context.Context, start time.Duration) (err err
 		err = s.scanMP4(start)
 	case s.Data.Description.IsMPEG():
 		err = s.scanMPEG(start)
-	case s.hasOwnParser():
+	case s.hasChunks():
 		err = s.scanChunks()
 	case s.stream != nil:
-		content := mp4.ApplyPatches(s.content.openStrictView(), s.Data.Patches)
+		content := mp4.ApplyPatches(s.content.openProcessView(), s.Data.Patches)
 		err = probe.Scanner{Runner: s.Runner, Source: content, Description: s.Data.Description}.CopyVideo(ctx, s.visitPicture)
 	}
 	return ignoreEnd(err)
@@ -318,43 +305,4 @@ func (s *scanner) scanMPEG(start time.Duration) error {
 		return s.visitCurrent()
 	}
 	return demuxer.Scan(content, low)
-}
-
-// scanChunks reads the video of AVI or MXF, which has no timestamps.
-func (s *scanner) scanChunks() (err error) {
-	splitter, picture := container.NewPictureSplitter(s.video.Codec, s.visitPicture), container.Packet{}
-	buffer, content := make([]byte, payloadStepBytes), s.content.OpenView()
-	visit := func(payload source.Range) (err error) {
-		picture.Sample = container.Sample{Offset: payload.Start, Size: payload.Length()}
-		picture.StreamID = int64(s.video.Index)
-		if splitter == nil {
-			picture.IsKeyframe = true // The Headers of the others are ignored.
-			if picture.Headers, err = s.appendHeaders(picture.Headers[:0], s.reader, payload, true, false); err != nil {
-				return err
-			}
-			return s.visitPicture(&picture)
-		}
-		splitter.StartPacket(picture)
-		for offset := payload.Start; offset < payload.End && err == nil; offset += payloadStepBytes {
-			data := buffer[:min(payloadStepBytes, payload.End-offset)]
-			if len(data) < container.PacketPrefixBytes {
-				data, err = s.reader.ReadRange(offset, int64(len(data)))
-			} else {
-				_, err = content.ReadAt(data, offset)
-			}
-			if err == nil {
-				err = splitter.AddBytes(data)
-			}
-		}
-		return err
-	}
-	if s.Data.Description.Format == "avi" {
-		err = avi.ScanVideo(s.reader, s.video.Index, visit, s.markMalformed)
-	} else {
-		err = mxf.ScanVideo(s.reader, visit, s.markMalformed)
-	}
-	if err != nil || splitter == nil {
-		return err
-	}
-	return splitter.Flush()
 }

@@ -1,7 +1,6 @@
 package avi
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -13,9 +12,11 @@ import (
 // bitmapHeaderBytes precede the codec configuration in the format chunk of a video stream.
 const bitmapHeaderBytes = 40
 
-// ScanVideo calls visit with the payload of each chunk of the video stream with streamIndex, after its codec configuration if
-// that has start codes. After malformed bytes, it passes their range to visitGap, and resumes at the next chunk of that stream.
-func ScanVideo(reader *container.Reader, streamIndex int, visit func(payload source.Range) error, visitGap func(source.Range)) error {
+// ScanVideo calls visit with the payload of each chunk of the video stream with streamIndex, after its codec configuration.
+// After malformed bytes, it passes their range to visitGap, and resumes at the next chunk of that stream.
+func ScanVideo(
+	reader *container.Reader, streamIndex int, visit func(payload source.Range, isConfiguration bool) error, visitGap func(source.Range),
+) error {
 	idPrefix, formatCount := fmt.Sprintf("%02dd", streamIndex), 0
 	for offset := int64(0); offset+listHeaderBytes <= reader.Size(); {
 		current, err := readChunk(reader, offset)
@@ -31,14 +32,10 @@ func ScanVideo(reader *container.Reader, streamIndex int, visit func(payload sou
 				visitGap(source.Range{Start: current.offset, End: offset})
 			}
 		case strings.HasPrefix(current.id, idPrefix) && payload.Length() > 0:
-			err = visit(payload)
+			err = visit(payload, false)
 		case current.id == "strf":
 			if formatCount++; formatCount == streamIndex+1 && payload.Length() > bitmapHeaderBytes+idBytes {
-				var head []byte
-				payload.Start += bitmapHeaderBytes
-				if head, err = reader.ReadRange(payload.Start, idBytes); bytes.Contains(head, []byte{0, 0, 1}) {
-					err = visit(payload)
-				}
+				err = visit(source.Range{Start: payload.Start + bitmapHeaderBytes, End: payload.End}, true)
 			}
 		}
 		if err != nil {

@@ -62,6 +62,8 @@ type trackBuilder struct {
 	sampleCount, runBytes, peakRunBytes int64
 	// limit is zero if the track is too short to truncate.
 	limit tableLimit
+	// inspectedEnd is the offset of the last moof box whose samples of the track ffprobe can need.
+	inspectedEnd int64
 	// addedSamples holds the samples that a FragmentScan has not visited yet, if keepsAddedSamples.
 	addedSamples      []container.Sample
 	keepsAddedSamples bool
@@ -115,6 +117,7 @@ type Tables struct {
 	outliers     map[fragmentID]bool
 	// truncationOffset is the start of the latest file that follows an incomplete fragment.
 	truncationOffset int64
+	fragments        fragmentHeaders
 }
 
 // ReadTables reads the moov box and every moof box. It returns container.ErrUnsupported for other formats.
@@ -161,10 +164,13 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool, scan *Fra
 		case boxType == "moov" && len(tables.laterFiles) > 0:
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addLaterMovie(payload)
+		case boxType == "sidx" && fragmentOffset == 0:
+			tables.fragments.hasLeadingIndex = true
 		case boxType == "moof":
 			reader.PlanReads()
 			payload, err = reader.ReadRange(offset+headerSize, size-headerSize)
 			tables.addFragment(payload, offset)
+			tables.fragments.addFragment(payload, offset)
 			fragmentOffset = offset
 		}
 		if err = cmp.Or(err, scan.visitAddedSamples()); err != nil {
@@ -217,6 +223,9 @@ func (t *Tables) addFragment(fragment box, offset int64) {
 	dataEnd := offset
 	for trackFragment := range fragment.listChildren("traf") {
 		if builder := t.builders[trackFragment.findBox("tfhd").getWord(1)]; builder != nil {
+			if builder.sampleCount == 0 || builder.sampleCount < inspectedSampleCount && builder.isAudioOrVideo() {
+				builder.inspectedEnd = offset
+			}
 			dataEnd = builder.addFragmentSamples(trackFragment, offset, dataEnd)
 		}
 	}

@@ -8,6 +8,48 @@ import (
 // truncatedSampleCount is the number of samples of a track that ffprobe gets to see.
 const truncatedSampleCount = 4096
 
+const (
+	// inspectedSampleCount exceeds the packets of a stream that a description reads.
+	inspectedSampleCount = 2048
+	// maxFragmentHeaderBytes bounds fragmentHeaders.data.
+	maxFragmentHeaderBytes = 32 << 20
+)
+
+// fragmentHeaders holds the moof boxes of a file, each with an empty mdat box.
+type fragmentHeaders struct {
+	data []byte
+	// offsets holds the offset of each moof box in the file, and positions that in data.
+	offsets, positions []int64
+	// hasLeadingIndex means that a sidx box precedes the first fragment.
+	hasLeadingIndex bool
+}
+
+func (f *fragmentHeaders) addFragment(payload box, offset int64) {
+	if len(f.data) <= maxFragmentHeaderBytes {
+		f.offsets, f.positions = append(f.offsets, offset), append(f.positions, int64(len(f.data)))
+		f.data = append(append(f.data, buildBox("moof", payload)...), buildBox("mdat")...)
+	}
+}
+
+func (b *trackBuilder) isAudioOrVideo() bool {
+	return b.media.findBox("minf", "vmhd") != nil || b.media.findBox("minf", "smhd") != nil
+}
+
+// omitLaterPackets is TruncateTables for a fragmented file, of which ffprobe reads every moof box unless a sidx box lists them.
+func (t *Tables) omitLaterPackets(source *io.SectionReader) *io.SectionReader {
+	var inspectedEnd int64
+	for _, builder := range t.builders {
+		inspectedEnd = max(inspectedEnd, builder.inspectedEnd)
+	}
+	fragments := t.fragments
+	first, _ := slices.BinarySearch(fragments.offsets, inspectedEnd+1)
+	if first == len(fragments.offsets) || len(fragments.data) > maxFragmentHeaderBytes || fragments.hasLeadingIndex || t.laterFiles != nil {
+		return source
+	}
+	offset, headers := fragments.offsets[first], fragments.data[fragments.positions[first]:]
+	return io.NewSectionReader(patchedReader{source: source, offset: offset, patch: headers}, 0, offset+int64(len(headers)))
+}
+
 // tableLimit is a chunk boundary at which the sample tables of a track can end.
 type tableLimit struct {
 	sampleCount, chunkCount, chunkRunCount, decodeTime int64
@@ -48,6 +90,9 @@ func truncateBox(boxType string, payload box, limit tableLimit) []byte {
 // TruncateTables returns a view of source in which long tracks end early, but ffprobe finds the
 // same streams and first packets. It spares ffprobe 200 ms of table parsing for a 3-hour title.
 func (t *Tables) TruncateTables(source *io.SectionReader) *io.SectionReader {
+	if t.isFragmented {
+		return t.omitLaterPackets(source)
+	}
 	var children [][]byte
 	for boxType, child := range t.movie.listAllChildren() {
 		var limit tableLimit
@@ -58,7 +103,7 @@ func (t *Tables) TruncateTables(source *io.SectionReader) *io.SectionReader {
 	}
 	truncatedMovie := buildBox("moov", children...)
 	freeBytes := t.movieSize - int64(len(truncatedMovie))
-	if t.isFragmented || freeBytes < truncatedSampleCount {
+	if freeBytes < truncatedSampleCount {
 		return source
 	}
 	patch := slices.Concat(truncatedMovie, buildWords(freeBytes), []byte("free"))
@@ -73,6 +118,9 @@ type patchedReader struct {
 }
 
 func (r patchedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if start := offset - r.offset; start >= 0 && start+int64(len(buffer)) <= int64(len(r.patch)) {
+		return copy(buffer, r.patch[start:]), nil
+	}
 	count, err := r.source.ReadAt(buffer, offset)
 	if start := max(offset, r.offset); start < min(offset+int64(count), r.offset+int64(len(r.patch))) {
 		copy(buffer[start-offset:count], r.patch[start-r.offset:])

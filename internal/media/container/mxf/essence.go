@@ -27,6 +27,9 @@ func isPictureKey(key []byte) bool {
 		(bytes.Equal(key[8:12], essenceInfixes[0]) || bytes.Equal(key[8:12], essenceInfixes[1]))
 }
 
+// HasSignature reports whether head, the start of a file, is that of MXF without a run-in.
+func HasSignature(head []byte) bool { return bytes.HasPrefix(head, labelPrefix) }
+
 // parseLength returns the value of the BER length at the start of data, and its size, which is 0 if it is invalid.
 func parseLength(data []byte) (length int64, size int) {
 	if data[0] < 0x80 {
