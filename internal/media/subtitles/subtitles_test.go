@@ -365,7 +365,8 @@ func TestUnreadableTimingLineIsAnErrorAndNoText(t *testing.T) {
 		_, err := ParseFile(formatCues("a", 1) + lines + "\nb\n")
 		require.ErrorContains(t, err, "line 6", lines)
 	}
-	for _, text := range []string{"10:00 - 11:00", "10:00 -> 11:00", "10.0.0.1 -> 10.0.0.2", "1, 2, 3, 4 - 5, 6, 7, 8", "1.5 --> 2.5"} {
+	for _, text := range []string{"10:00 - 11:00",
+		"10:00 -> 11:00", "10.0.0.1 -> 10.0.0.2", "1, 2, 3, 4 - 5, 6, 7, 8", "1.5 --> 2.5"} {
 		cues, err := ParseFile(formatCues(text, 1))
 		require.NoError(t, err)
 		require.Equal(t, text, html.UnescapeString(cues[0].Text))
