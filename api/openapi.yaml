@@ -292,7 +292,10 @@ components:
   schemas:
     Height: {type: string, pattern: "^[0-9]+[pP]?$"}
     SessionID: {type: string, minLength: 1, maxLength: 128, description: Chosen by the client. It should be unguessable.}
-    Version: {type: string, pattern: "^[0-9a-f]{16}$"}
+    Version:
+      type: string
+      pattern: "^[0-9a-f]{16}([0-9a-f]{8})?$"
+      description: The last 8 of 24 digits are the epoch of a store that was restored or moved.
     TrackName: {type: string, pattern: "^((360p|720p|1080p)(-aligned)?|original|(audio|original-audio|subtitles)-[0-9]+)$"}
     Tier: {type: string, enum: [must, soon, background]}
 

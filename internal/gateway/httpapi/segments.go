@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,7 +49,7 @@ func (s *server) getSegment(c *call) error {
 	defer title.Release()
 	object, err := s.fetchSegment(c, title, key)
 	if err != nil {
-		if !c.heldAt.IsZero() || key.Track.IsCopied() {
+		if (!c.heldAt.IsZero() || key.Track.IsCopied()) && !errors.Is(err, storeview.ErrEpochEnded) {
 			err = s.explainWorkerFailure(c, key.Title.Version, err)
 		}
 		return err

@@ -45,7 +45,7 @@ func (r *Replica) recordRestore(commitIndex uint64, isDeclared bool) {
 }
 
 // ReportRollback ends epoch, if that is the latest, because a client has seen a commit of it that the index lacks.
-// The rollback has restarted all members, so it precedes their starts.
+// The rollback has restarted all members, although not all may have committed that start yet.
 func (r *Replica) ReportRollback(epoch segment.Epoch) {
 	if r.NeedsEpoch() || epoch != r.state.Epochs.GetLatest() {
 		return
@@ -56,7 +56,7 @@ func (r *Replica) ReportRollback(epoch segment.Epoch) {
 			firstStartIndex = min(firstStartIndex, member.Incarnation)
 		}
 	}
-	r.recordRestore(firstStartIndex, false)
+	r.recordRestore(max(firstStartIndex, r.initialCommit), false)
 }
 
 // findOrigin returns storage.Original if the directories in the poll hold every commit, because each quorum includes

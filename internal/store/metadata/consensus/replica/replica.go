@@ -102,6 +102,8 @@ type Replica struct {
 	err   error
 	// origin is that of Storage, and becomes storage.Original with the end of a recovery.
 	origin storage.Origin
+	// initialCommit is the commit index that the disk had at this start.
+	initialCommit uint64
 	// divergenceTick is the time of the latest message from a removed node with another history.
 	divergenceTick int
 
@@ -134,6 +136,7 @@ func New(config Config) *Replica {
 		r.peers[id].address = address
 	}
 	r.writer.next.HardState = config.Storage.Log.GetMetadata().HardState
+	r.initialCommit = r.writer.next.HardState.Commit
 	r.checkpoint = r.loadCheckpoint()
 	r.recovery = newRecovery(r, 0)
 	return r

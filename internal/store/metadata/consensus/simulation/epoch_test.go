@@ -111,9 +111,15 @@ func TestScenarioReportsOfARollbackStartOneEpochThatHoldsTheLaterCommits(t *test
 		earlier, later := segment.Key{Index: 1}, segment.Key{Index: 2}
 		sim.publishUntilReady(earlier, nodes[0])
 		i.crashAllNodes(nil)
-		i.healAndCheck()
-		sim.publishUntilReady(later, nodes[0])
 		for _, n := range nodes {
+			n.start()
+		}
+		// The index keeps this node's start from before the rollback.
+		sim.requireProgress("a recovery", func() bool { return !nodes[2].getStatus().IsRecovering })
+		nodes[2].crash()
+		sim.waitUntilWritable(nodes[:2])
+		sim.publishUntilReady(later, nodes[0])
+		for _, n := range nodes[:2] {
 			n.process.execute(func() { n.process.replica.ReportRollback(0) })
 			sim.runFor(time.Second)
 		}
