@@ -99,6 +99,19 @@ func TestSeeksWaitForOneScanAndLinearPlayNeedsNoOther(t *testing.T) {
 	require.Equal(t, scannedCount, server.headCount.Load())
 }
 
+func TestOriginalsAreScannedWhileNoSchedulerRuns(t *testing.T) {
+	startHeadServer(t)
+	cluster := startCluster(t, "s3://archive", "--workers", "2", "--schedulers", "1", "--restart=false")
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	title, err := gateway.GetTitle(t.Context(), segment.EncodeTitleID("1/film.mp4"))
+	require.NoError(t, err)
+	require.NoError(t, cluster.StopNode(t.Context(), "scheduler-0", syscall.SIGKILL))
+	for _, index := range []int{30, 60, 45} {
+		_, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: title.Original.FormatSegmentURL(index)})
+		require.NoError(t, err)
+	}
+}
+
 func TestStatusNamesATitleWhoseOriginalIsDamaged(t *testing.T) {
 	t.Parallel()
 	archive := writeSampleArchive(t)

@@ -9,6 +9,8 @@ import (
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
+const maxUnclaimedScanCount = 4
+
 // newScanRequester returns the requester of a job that starts with the segment at index, which has slack.
 func (w *worker) newScanRequester(title segment.TitleRef, track segment.Track, index uint32, slack time.Duration) executor.ScanRequester {
 	dueAt := time.Now().Add(slack)
@@ -18,7 +20,9 @@ func (w *worker) newScanRequester(title segment.TitleRef, track segment.Track, i
 		}, make(chan claim.ScanResult, 1)
 		w.update(func(now time.Duration) {
 			w.scanResults[stated] = results
-			w.manager.AddScanDemand(now, stated)
+			if !w.manager.AddScanDemand(now, stated) && scanTrack.IsScan() {
+				w.startUnclaimedScanLocked(title, scanTrack, end)
+			}
 		})
 		defer w.update(func(time.Duration) { w.removeScanDemandLocked(stated) })
 		select {
@@ -28,6 +32,29 @@ func (w *worker) newScanRequester(title segment.TitleRef, track segment.Track, i
 			return 0, ctx.Err()
 		}
 	}
+}
+
+// startUnclaimedScanLocked keeps originals playing while no scheduler takes demand. It runs one scan of a title at a time.
+// A remux repeats its demand every half second.
+func (w *worker) startUnclaimedScanLocked(title segment.TitleRef, track segment.Track, end uint32) {
+	if w.unclaimedScans[title.TitleVersion] || len(w.unclaimedScans) >= maxUnclaimedScanCount {
+		return
+	}
+	w.unclaimedScans[title.TitleVersion] = true
+	endScan := func(index uint32, err error) {
+		w.update(func(time.Duration) {
+			delete(w.unclaimedScans, title.TitleVersion)
+			w.applyScanResultLocked(claim.ScanResult{Key: title.Key(track, index), Err: err})
+		})
+	}
+	w.goroutines.Go(func() {
+		if err := w.executor.Execute(w.lifetime, executor.Task{
+			Title: title, Track: track, Segments: segment.Range{Start: end, End: end + 1},
+			OnEncoded: func(uint32, []byte) {}, OnPublished: endScan,
+		}); err != nil {
+			endScan(end, err)
+		}
+	})
 }
 
 func (w *worker) removeScanDemandLocked(removed *claim.ScanDemand) {

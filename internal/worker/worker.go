@@ -21,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/profile"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/rpc/stream"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/worker/executor"
 	"github.com/dimora/playhead/internal/worker/parts"
@@ -95,7 +96,8 @@ type worker struct {
 	outboxes []*stream.Outbox[claim.Report]
 	jobs     map[claim.ID]*job
 	// scanResults holds the channel for the answer to each scan demand.
-	scanResults map[*claim.ScanDemand]chan<- claim.ScanResult
+	scanResults    map[*claim.ScanDemand]chan<- claim.ScanResult
+	unclaimedScans map[segment.TitleVersion]bool
 }
 
 // Run encodes claims until ctx is done, and then finishes and publishes the segments in progress.
@@ -139,8 +141,8 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		remuxFaults: make([]string, len(config.Schedulers)),
 		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
 		stalls:      config.Stalls,
-		scanResults: map[*claim.ScanDemand]chan<- claim.ScanResult{},
-		peers:       peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
+		scanResults: map[*claim.ScanDemand]chan<- claim.ScanResult{}, unclaimedScans: map[segment.TitleVersion]bool{},
+		peers: peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
 	}
 	created.manager = slots.NewManager(slots.Config{
 		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,

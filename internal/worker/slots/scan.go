@@ -21,14 +21,16 @@ type scanDemand struct {
 	statedAt time.Duration
 }
 
-// AddScanDemand states added until RemoveScanDemand. The caller must not modify it.
-func (m *Manager) AddScanDemand(now time.Duration, added *claim.ScanDemand) {
+// AddScanDemand states added until RemoveScanDemand, and reports whether a scheduler takes it. The caller must not modify it.
+func (m *Manager) AddScanDemand(now time.Duration, added *claim.ScanDemand) (hasScheduler bool) {
 	m.advanceTime(now)
 	m.scanDemands = append(m.scanDemands, scanDemand{added, now})
-	if owner := m.findOwner(added.Title.TitleHash); owner != nil {
+	owner := m.findOwner(added.Title.TitleHash)
+	if owner != nil {
 		owner.isReportDue = true
 	}
 	m.reconcile()
+	return owner != nil
 }
 
 // RemoveScanDemand ends removed with the next report.
