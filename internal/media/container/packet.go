@@ -1,6 +1,7 @@
 package container
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -148,6 +149,16 @@ func CountHeaderBytes(codec string, head []byte) int {
 	default:
 		return SliceHeadBytes
 	}
+}
+
+// StartsWithPicture reports whether a packet of codec, which starts with head, has no header before its picture.
+func StartsWithPicture(codec string, head []byte) bool {
+	unit, hasStartCode := bytes.CutPrefix(head, []byte(inheritance.StartCode))
+	if classify := unitClassifiers[codec]; hasStartCode && classify != nil && len(unit) >= startCodeBytes {
+		kind, _ := classify(unit)
+		return kind == unitPicture
+	}
+	return false
 }
 
 // PictureSplitter divides a video stream with start codes into pictures.

@@ -46,7 +46,7 @@ func (s *scanner) scanChunks() (err error) {
 	return c.splitter.Flush()
 }
 
-func (c *chunkScan) visitChunk(payload source.Range, isConfiguration bool) (err error) {
+func (c *chunkScan) visitChunk(payload source.Range, isConfiguration bool) error {
 	c.picture = container.Packet{
 		Sample: container.Sample{Offset: payload.Start, Size: payload.Length()}, StreamID: int64(c.video.Index), Headers: c.picture.Headers[:0],
 	}
@@ -68,13 +68,17 @@ func (c *chunkScan) visitChunk(payload source.Range, isConfiguration bool) (err 
 			c.picture.Headers, c.picture.IsKeyframe = append(c.picture.Headers, configuration...), true
 		}
 	default:
-		if c.picture.Headers, err = c.appendHeaders(c.picture.Headers, c.reader, payload, true, false); err != nil {
+		head, err := c.reader.ReadRange(payload.Start, min(payload.Length(), container.SliceHeadBytes))
+		if err != nil {
 			return err
 		}
 		// Only a keyframe of the other codecs has a header that a visitor compares.
-		c.picture.IsKeyframe = c.stream == nil
+		c.picture.IsKeyframe = c.stream == nil && !container.StartsWithPicture(c.video.Codec, head)
+		if c.picture.Headers, err = c.appendHeaders(c.picture.Headers, c.reader, payload, c.picture.IsKeyframe, false); err != nil {
+			return err
+		}
 		for unit := range h264.ListUnits(c.picture.Headers, h264.LengthSize) {
-			c.picture.IsKeyframe = c.picture.IsKeyframe || inheritance.MarksH264Keyframe(unit)
+			c.picture.IsKeyframe = c.picture.IsKeyframe || c.stream != nil && inheritance.MarksH264Keyframe(unit)
 		}
 	}
 	return c.visitPicture(&c.picture)

@@ -12,8 +12,8 @@ import (
 type sampleCursor struct {
 	Track
 	streamIndex, nextPage int
-	// samples holds the rest of the current page, with Shift applied.
-	samples []container.Sample
+	// samples holds the rest of the current page, with Shift applied. page holds all of it.
+	samples, page []container.Sample
 }
 
 func (c *sampleCursor) fillSamples(loadPage container.PageLoader) error {
@@ -22,10 +22,12 @@ func (c *sampleCursor) fillSamples(loadPage container.PageLoader) error {
 		if err != nil {
 			return err
 		}
+		c.page = c.page[:0]
 		for sample := range container.DecodeSamples(page) {
 			sample.PTS += c.Shift
-			c.samples = append(c.samples, sample)
+			c.page = append(c.page, sample)
 		}
+		c.samples = c.page
 	}
 	return nil
 }
