@@ -148,10 +148,12 @@ func TestIndexPassOfASourceThatDoesNotPlay(t *testing.T) {
 		Status: encoder.IndexDamaged, Detail: "chunk 0 is missing; chunk 1 is missing", DamagedRanges: gaps,
 	}, result)
 
-	title.file.data = data[:len(data)*3/4]
-	result = title.runIndexPass(t.Context(), t, title.file)
-	require.Equal(t, encoder.IndexDamaged, result.Status)
-	require.Contains(t, result.Detail, fmt.Sprint("the source is truncated at offset ", len(title.file.data)))
+	for _, whole := range [][]byte{data, generateLargeSource(t, "mkv", "", 20)} {
+		title.file.data = whole[:len(whole)*3/4]
+		result = title.runIndexPass(t.Context(), t, title.file)
+		require.Equal(t, encoder.IndexDamaged, result.Status)
+		require.Equal(t, fmt.Sprint("the source is truncated at offset ", len(title.file.data)), result.Detail)
+	}
 
 	title.file.data = data
 	_, err := title.encoder.IndexSource(t.Context(), segment.TitleRef{}, title.file, func(int64) error { return io.ErrClosedPipe })

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mxf"
+	"github.com/dimora/playhead/internal/source"
 )
 
 func (p *titleProbe) newScanner() probe.Scanner {
@@ -81,6 +82,8 @@ func (p *titleProbe) findMatroskaPassages(ctx context.Context, content *containe
 	})
 	if err != nil {
 		return nil, err
+	} else if size, count := p.file.Size(), p.metadata.CountMissingBytes(); p.pass != nil && p.facts.Passages == nil && count > 0 {
+		p.pass.MarkOverwritten(source.Range{Start: size, End: size + count}, "the source is truncated")
 	}
 	return p.facts.Passages, nil
 }

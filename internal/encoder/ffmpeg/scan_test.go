@@ -163,7 +163,7 @@ func FuzzScan(f *testing.F) {
 		facts, err := scan.Title{Data: data, LoadPage: pages.LoadPage}.ScanAll(t.Context(), scan.OpenContent(t.Context(), file), search)
 		require.True(t, err == nil || reader.IsDamage(err), "%v", err)
 		if err == nil && facts.Survey != nil {
-			facts.Survey.ListFrameTimes()
+			facts.Survey.ListFrameTimes(mpeg.Layout{})
 		}
 	})
 }
@@ -202,18 +202,24 @@ func TestDemuxerFindsThePicturesThatFFprobeLists(t *testing.T) {
 func TestScanTimesTheFramesOfAProgramStreamAsJobsDo(t *testing.T) {
 	t.Parallel()
 	// Several frames share each timestamp, and there are more than the scan keeps at a time.
-	data := generateFile(t, "vob", "-f lavfi -i testsrc2=s=64x48:r=30000/1001 -frames 9000 -c:v mpeg2video -bf 2 -q:v 30")
-	title, err := reader.DecodeTitleData(probeTitle(t, data).Manifest)
-	require.NoError(t, err)
-	file, video := &memoryFile{data: data}, title.Description.Video
-	facts, err := scan.Title{Data: &title}.ScanAll(t.Context(), scan.OpenContent(t.Context(), file), nil)
-	require.NoError(t, err)
-	excerpt, _, err := mpeg.FindVideoExcerpt(source.NewReader(t.Context(), file), title.Description,
-		media.TimeRange{Stream: &video.Stream, Start: video.Start, End: video.End})
-	require.NoError(t, err)
-	times := facts.Survey.ListFrameTimes()
-	require.Len(t, times, 9000)
-	for index, sample := range excerpt.Samples {
-		require.InDelta(t, excerpt.Timescale.ConvertToDuration(sample.PTS), times[index], float64(2*time.Microsecond), "frame %d", index)
+	generatePart := func(frameCount, startSeconds int) []byte {
+		return generateFile(t, "vob", "-f lavfi -i testsrc2=s=64x48:r=30000/1001 -frames %d -c:v mpeg2video -bf 2 -q:v 30 -output_ts_offset %d",
+			frameCount, startSeconds)
+	}
+	long := generatePart(9000, 0)
+	for frameCount, data := range map[int][]byte{9000: long, 9600: slices.Concat(long, generatePart(300, 0), generatePart(300, 90_000))} {
+		title, err := reader.DecodeTitleData(probeTitle(t, data).Manifest)
+		require.NoError(t, err)
+		file, video := &memoryFile{data: data}, title.Description.Video
+		facts, err := scan.Title{Data: &title}.ScanAll(t.Context(), scan.OpenContent(t.Context(), file), nil)
+		require.NoError(t, err)
+		excerpt, _, err := mpeg.FindVideoExcerpt(mpeg.ApplySpans(source.NewReader(t.Context(), file), title.Spans), title.Description,
+			media.TimeRange{Stream: &video.Stream, Start: video.Start, End: video.End})
+		require.NoError(t, err)
+		times := facts.Survey.ListFrameTimes(title.Layout)
+		require.Len(t, times, frameCount)
+		for index, sample := range excerpt.Samples {
+			require.InDelta(t, excerpt.Timescale.ConvertToDuration(sample.PTS), times[index], float64(time.Second/90_000), "frame %d", index)
+		}
 	}
 }

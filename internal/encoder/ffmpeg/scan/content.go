@@ -172,8 +172,8 @@ func (c *Content) findGapLocked(buffer []byte, offset int64, cause error) (gap s
 	return gap, err
 }
 
-// markOverwritten records a range without valid packets, unless a gap explains it. cause describes it.
-func (c *Content) markOverwritten(damaged source.Range, cause string) {
+// MarkOverwritten records a range without valid packets, unless a gap explains it. cause describes it.
+func (c *Content) MarkOverwritten(damaged source.Range, cause string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := sort.Search(len(c.gaps), func(index int) bool { return c.gaps[index].End > damaged.Start })

@@ -149,8 +149,8 @@ func isVideoIndexed(data *reader.TitleData) bool {
 func (f *Facts) listFrameTimes(data *reader.TitleData) (times []time.Duration) {
 	repair := container.OutlierRepair{Timescale: container.Timescale(time.Second)}
 	switch description := data.Description; {
-	case description.Format == media.FormatMPEGPS && len(data.Spans) == 0:
-		return f.Survey.ListFrameTimes()
+	case description.Format == media.FormatMPEGPS:
+		return f.Survey.ListFrameTimes(data.Layout)
 	case data.Matroska != nil:
 		repair.Timescale, repair.DeclaredEnd = data.Matroska.Timescale, data.Matroska.DeclaredEnd
 	case description.Format != media.FormatMPEGTS:

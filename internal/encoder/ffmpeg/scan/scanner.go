@@ -146,7 +146,7 @@ func (s *scanner) visitCurrent() error {
 }
 
 func (s *scanner) markMalformed(gap source.Range) {
-	s.content.markOverwritten(gap, "the container is malformed")
+	s.content.MarkOverwritten(gap, "the container is malformed")
 }
 
 func (s *scanner) scanMatroska(start time.Duration) (err error) {
@@ -182,7 +182,7 @@ func (s *scanner) visitSample(streamIndex int, sample container.Sample, timescal
 	}
 	payload := source.Range{Start: sample.Offset + framingBytes, End: sample.Offset + sample.Size}
 	if size := s.reader.Size(); payload.End > size {
-		s.content.markOverwritten(source.Range{Start: size, End: payload.End}, "the source is truncated")
+		s.content.MarkOverwritten(source.Range{Start: size, End: payload.End}, "the source is truncated")
 		return nil
 	} else if s.current.IsVideo && !s.isOpaque {
 		if s.current.Headers, err = s.appendHeaders(s.current.Headers, s.reader, payload, sample.IsKeyframe, false); err != nil {
@@ -209,7 +209,7 @@ func (s *scanner) appendHeaders(
 	case err != nil:
 		return nil, err
 	case container.IsZeroFilled(codec, head):
-		s.content.markOverwritten(payload, "a packet is zero-filled")
+		s.content.MarkOverwritten(payload, "a packet is zero-filled")
 		return headers, nil
 	case !hasNALUnits:
 		return append(headers, head...), nil
@@ -236,7 +236,7 @@ func (s *scanner) appendPrefixedUnits(headers []byte, reader *container.Reader, 
 			break
 		} else if offset+length > payload.End {
 			if s.stream != nil && offset == payload.Start+lengthSize && !bytes.HasPrefix(head, []byte(inheritance.StartCode)) {
-				s.content.markOverwritten(payload, "a NAL unit exceeds its packet")
+				s.content.MarkOverwritten(payload, "a NAL unit exceeds its packet")
 			}
 			break
 		}
@@ -296,7 +296,7 @@ func (s *scanner) scanMPEG(start time.Duration) error {
 		}
 	}
 	demuxer.Survey = s.survey
-	demuxer.VisitZeroRun = func(zeros source.Range) { s.content.markOverwritten(zeros, "a range is zero-filled") }
+	demuxer.VisitZeroRun = func(zeros source.Range) { s.content.MarkOverwritten(zeros, "a range is zero-filled") }
 	demuxer.Visit = func(found *container.Packet) error {
 		if len(found.Headers) > 0 {
 			return s.visitPicture(found)

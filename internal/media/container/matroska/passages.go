@@ -29,11 +29,19 @@ func isEBMLHeader(data []byte) bool {
 // IsLive reports whether the segment does not state its size.
 func (m *Metadata) IsLive() bool { return m.segmentEnd == unknownSize }
 
+// CountMissingBytes returns by how much the declared size of the segment exceeds the source.
+func (m *Metadata) CountMissingBytes() int64 {
+	if m.IsLive() || m.hasTrailingCues {
+		return 0
+	}
+	return max(m.segmentEnd-m.fileSize, 0)
+}
+
 // MayHideJoin reports whether only a PassageSearch can find the recordings that were joined in the source.
 // That is so for a live recording, and for one that may be truncated, because it does not end where it says.
 func (m *Metadata) MayHideJoin(reader *container.Reader) (bool, error) {
 	if m.IsLive() || m.hasTrailingCues || m.segmentEnd >= reader.Size() {
-		return m.IsLive() || m.segmentEnd > reader.Size() && !m.hasTrailingCues, nil
+		return m.IsLive() || m.CountMissingBytes() > 0, nil
 	}
 	following, err := reader.ReadAtMost(m.segmentEnd, ebmlHeaderBytes)
 	return err == nil && !isEBMLHeader(following), err

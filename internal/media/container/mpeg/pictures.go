@@ -36,6 +36,8 @@ type packetTimestamp struct {
 	seconds           float64
 	// delaySeconds is the distance from the DTS.
 	delaySeconds float64
+	// sourceOffset is that of the packet. Only a frameClock sets it.
+	sourceOffset int64
 }
 
 // frame is a frame picture or two field pictures.
@@ -50,6 +52,8 @@ type frame struct {
 	delaySeconds, flushSeconds float64
 	// minSeconds is a lower bound of seconds: see addAmbiguousTimestamp.
 	minSeconds float64
+	// sourceOffset is that of the frame's packetTimestamp, or 0.
+	sourceOffset int64
 }
 
 // frameParser splits a stream into frames, from the first sequence header on.
@@ -120,6 +124,7 @@ func assignTimestamps(frames []frame, count int, timestamps []packetTimestamp) [
 		for current := &frames[index]; len(timestamps) > 0 && timestamps[0].offset <= current.lastPictureStart; {
 			if timestamps[0].offset <= current.start {
 				current.seconds, current.delaySeconds = timestamps[0].seconds, timestamps[0].delaySeconds
+				current.sourceOffset = timestamps[0].sourceOffset
 			} else {
 				addAmbiguousTimestamp(frames[index:], timestamps[0])
 			}

@@ -2,6 +2,7 @@ package mpeg
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -108,20 +109,27 @@ func (s *Survey) watchPictures(splitter *container.PictureSplitter) {
 func (s *Survey) addVideoPacket(packet *container.Packet, position int64, size int) {
 	if s != nil && s.clock != nil && packet.HasPTS {
 		s.clock.timestamps = append(s.clock.timestamps, packetTimestamp{
-			offset: int(position), endOffset: int(position) + size,
+			sourceOffset: packet.Offset, offset: int(position), endOffset: int(position) + size,
 			seconds:      float64(subtractTimestamps(packet.PTS, s.clock.reference)) / ticksPerSecond,
 			delaySeconds: float64(subtractTimestamps(packet.PTS, packet.DTS)) / ticksPerSecond,
 		})
 	}
 }
 
-// ListFrameTimes returns the timestamps of the frames that FindVideoExcerpt gives a source without a Span, or nil.
-func (s *Survey) ListFrameTimes() []time.Duration {
+// ListFrameTimes returns the timestamps that FindVideoExcerpt gives the frames of a source with layout, or nil.
+func (s *Survey) ListFrameTimes(layout Layout) (times []time.Duration) {
 	if s.clock == nil {
 		return nil
 	}
 	s.clock.resolveFrames(0)
-	return s.clock.times
+	for _, current := range s.clock.resolved {
+		ticks := s.clock.reference + current.PTS
+		if len(layout.Spans) > 0 {
+			ticks = firstDecodeTime + subtractTimestamps(ticks+findSpan(layout.Spans, current.Offset, ticks).Shift, firstDecodeTime)
+		}
+		times = append(times, timescale.ConvertToDuration(ticks))
+	}
+	return times
 }
 
 // frameClock times the frames of a whole program stream, with bounded memory.
@@ -132,8 +140,13 @@ type frameClock struct {
 	timestamps []packetTimestamp
 	// assignedCount frames have had their elements of timestamps.
 	assignedCount int
-	times         []time.Duration
+	resolved      []resolvedFrame
+	// sourceOffset is that of the latest resolved frame that has one.
+	sourceOffset int64
 }
+
+// resolvedFrame has the ticks after frameClock.reference, and the offset of the packet whose timestamp they follow from.
+type resolvedFrame struct{ Offset, PTS int64 }
 
 func (c *frameClock) addUnit(position int64, unit []byte) {
 	const batchFrameCount, contextFrameCount = 4096, 128
@@ -145,7 +158,7 @@ func (c *frameClock) addUnit(position int64, unit []byte) {
 	}
 }
 
-// resolveFrames moves the times of all but the last keptCount frames to times.
+// resolveFrames moves the times of all but the last keptCount frames to resolved.
 func (c *frameClock) resolveFrames(keptCount int) {
 	unassignedCount := min(keptCount, 2) // The last frames are incomplete.
 	c.timestamps = assignTimestamps(c.frames[c.assignedCount:], len(c.frames)-c.assignedCount-unassignedCount, c.timestamps)
@@ -153,7 +166,8 @@ func (c *frameClock) resolveFrames(keptCount int) {
 	setFlushTimes(resolved)
 	if interpolateTimes(sortByPresentation(resolved)) != nil {
 		for _, current := range resolved[:count] {
-			c.times = append(c.times, timescale.ConvertToDuration(c.reference)+time.Duration(math.Round(current.seconds*1e6))*time.Microsecond)
+			c.sourceOffset = cmp.Or(current.sourceOffset, c.sourceOffset)
+			c.resolved = append(c.resolved, resolvedFrame{c.sourceOffset, int64(math.Round(current.seconds * ticksPerSecond))})
 		}
 	}
 	// The times of the earlier half of the kept frames depend on no later frame.
