@@ -52,6 +52,26 @@ func TestReleasedDataDirectoryOpensUnchanged(t *testing.T) {
 	fixture.requireSameResponses(t, cluster)
 }
 
+// Release 3212737 recorded nothing about the bytes that it read.
+func TestEditBeforeAnUpgradeSupersedesSegmentsWithoutDigests(t *testing.T) {
+	t.Parallel()
+	fixture := extractFixture(t, releaseFixturePath)
+	stored, path := fixture.getTitle("noisy.mp4"), fixture.getPath("archive", "noisy.mp4")
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[len(data)*3/4]++
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+
+	cluster := startClusterIn(t, fixture.getPath("data"), fixture.getUpArguments()...)
+	fixture.requireSameResponses(t, cluster)
+	missingURL := cluster.Gateways[0] + stored.Renditions[0].FormatSegmentURL(fixtureSegmentCount-1)
+	require.Equal(t, http.StatusGone, sendRequest(t, http.MethodGet, missingURL, nil).Status)
+	requireNewVersion(t, &client.Client{BaseURL: cluster.Gateways[0]}, stored)
+}
+
 // requireNewVersion returns the title as the first request after an upgrade gets it.
 func requireNewVersion(t *testing.T, gateway *client.Client, stored *client.Title) *client.Title {
 	title, err := gateway.GetTitle(t.Context(), stored.ID)

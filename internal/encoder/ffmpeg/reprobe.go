@@ -41,7 +41,11 @@ func (e *Encoder) CompareOutput(ctx context.Context, job encoder.Job, probe *enc
 		return err
 	} else if err := reader.CheckUnreadRanges(ctx, job.File, stored.UnreadRanges); err != nil {
 		return err
-	} else if err := encoder.CompareFields(stored, probed); err != nil {
+	}
+	if len(job.Manifest.Original.Tracks) == 0 && stored.Remux != nil && probed.Remux != nil {
+		stored.Remux.Video = probed.Remux.Video // It holds what was planned before the refusal.
+	}
+	if err := encoder.CompareFields(stored, probed); err != nil {
 		return err
 	}
 	var storedCues [][]byte

@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -20,8 +21,6 @@ const (
 	trackAudit segment.Track = 0x020
 	// trackPacketAudit is trackAudit for the audit of every video packet.
 	trackPacketAudit segment.Track = 0x021
-	// The searches of its jobs assumed nothing in a source of up to maxUnauditedBytes.
-	maxUnauditedBytes = 32 << 20
 )
 
 // auditedData holds the fields of reader.TitleData that selected those audits.
@@ -64,7 +63,8 @@ func (d *auditedData) needsAudit(track segment.Track, kind segment.TrackKind) (i
 // InspectOutdatedVersion implements encoder.Reprober.
 func (e *Encoder) InspectOutdatedVersion(ctx context.Context, job encoder.Job, storedKeys []segment.Key, probe *encoder.Probe) error {
 	data, err := reader.DecodeTitleData(job.Manifest)
-	if err != nil {
+	probed, probedErr := reader.DecodeTitleData(probe.Manifest)
+	if err := cmp.Or(err, probedErr); err != nil {
 		return err
 	}
 	var audited auditedData
@@ -79,7 +79,7 @@ func (e *Encoder) InspectOutdatedVersion(ctx context.Context, job encoder.Job, s
 		probe.HasStaleSubtitles = probe.HasStaleSubtitles || isEmbedded
 	}
 	for _, track := range []segment.Track{trackAudit, trackPacketAudit} {
-		if job.File.Size() <= maxUnauditedBytes || slices.Contains(storedKeys, job.Title.Key(track, 0)) {
+		if probed.IsComplete || slices.Contains(storedKeys, job.Title.Key(track, 0)) {
 			continue
 		}
 		for kind := range isStoredKind {

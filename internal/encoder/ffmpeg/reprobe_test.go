@@ -1,0 +1,129 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/remux"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+)
+
+// compareOutput compares the probe of title with a new one by probeFile.
+func (title *testTitle) compareOutput(
+	t *testing.T, probeFile func(*Encoder) (encoder.Probe, error),
+) (encoder.Probe, error) {
+	probe, err := probeFile(title.encoder.AdoptSettings(title.Manifest).(*Encoder))
+	require.NoError(t, err)
+	err = title.encoder.CompareOutput(t.Context(), title.newJob(segment.TrackManifest, 0, 1), &probe)
+	return probe, cmp.Or(err, encoder.CompareFields(title.Manifest, probe.Manifest))
+}
+
+func (title *testTitle) reprobeSource(t *testing.T) (encoder.Probe, error) {
+	return title.compareOutput(t, func(e *Encoder) (encoder.Probe, error) { return e.Probe(t.Context(), segment.TitleRef{}, title.file) })
+}
+
+func TestOutputDoesNotDependOnTheSettingsOfTheSecondProbe(t *testing.T) {
+	t.Parallel()
+	data := generateFile(t, "mp4", "-f lavfi -i testsrc2=s=64x48:d=3 -f lavfi -i anoisesrc=d=3:seed=1 -map 0 -map 1 -map 1 -b:a:0 16k -b:a:1 96k")
+	allLimits := []remux.Limits{{}, {VideoBitsPerSecond: 1, AudioBitsPerSecond: 50_000}, {VideoBitsPerSecond: 1e9, AudioBitsPerSecond: 1e9}}
+	for index, limits := range allLimits {
+		title := newTestTitle(t, data)
+		title.encoder.copyLimits, title.encoder.usesBFrames = limits, index%2 == 0
+		var err error
+		title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+		require.NoError(t, err)
+		title.encoder.copyLimits, title.encoder.usesBFrames = allLimits[(index+2)%len(allLimits)], index%2 == 1
+		_, err = title.reprobeSource(t)
+		require.NoError(t, err, limits)
+		title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[1].DecoderDelay++ })
+		_, err = title.reprobeSource(t)
+		require.ErrorIs(t, err, segment.ErrSuperseded)
+	}
+}
+
+func TestIndexPassOfAnOrdinaryTitleGivesTheOutputOfItsSampledProbe(t *testing.T) {
+	t.Parallel()
+	for _, extension := range []string{"mp4", "mkv", "ts"} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			const seconds = 20
+			title := probeWithOriginal(t, generateFile(t, extension, "-f lavfi -i testsrc2=s=64x48:r=30000/1001:d=%d -f lavfi -i sine=d=%[1]d "+
+				"-c:v libx264 -g 50 -c:a aac -b:v %d -maxrate %[2]d -bufsize %[2]d -x264-params nal-hrd=cbr",
+				seconds, 9*container.ReadBudgetBytes/seconds))
+			require.Greater(t, title.file.Size(), int64(container.ReadBudgetBytes))
+			_, err := title.compareOutput(t, func(e *Encoder) (encoder.Probe, error) {
+				result, err := e.IndexSource(t.Context(), segment.TitleRef{}, title.file, func(int64) error { return nil })
+				return result.Probe, err
+			})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestLaterProbeKeepsTheStoredSubtitleFiles(t *testing.T) {
+	t.Parallel()
+	newSidecar := func(suffix, text string) source.Sidecar {
+		return source.Sidecar{Name: "film" + suffix, Suffix: suffix, Data: []byte("1\n00:00:00,000 --> 00:00:01,000\n" + text)}
+	}
+	stored := newSidecar(".en.srt", "stored")
+	data := generateFile(t, "mkv", "-f lavfi -i color=s=64x48:d=1")
+	for index, sidecars := range [][]source.Sidecar{
+		{stored}, nil, {newSidecar(".en.srt", "other")}, {newSidecar(".fr.srt", "stored")}, {newSidecar(".de.srt", "added"), stored},
+	} {
+		title := probeTitle(t, data, stored)
+		title.file.sidecars = sidecars
+		var err error
+		title.Probe, err = title.reprobeSource(t)
+		require.NoError(t, err)
+		require.Equal(t, index > 0, title.HasStaleSubtitles)
+		require.Contains(t, title.encodeCues(t, 0), "stored")
+	}
+}
+
+func TestOnlyStoredSegmentsWithAnUnfinishedAuditNeedAnIndexPass(t *testing.T) {
+	t.Parallel()
+	const (
+		heads    = `"Format":"mov","Video":{"AwaitsAudit":true}}`
+		packets  = `"Format":"matroska","Video":{"HasInBandSets":true}}`
+		captions = `"Subtitles":[{"Codec":"eia_608"}]}`
+		cues     = `},"Matroska":{"Tracks":{"1":{"Subtitles":{"AwaitsLongCues":true}}}}`
+	)
+	video, subtitles := segment.TrackOriginal, segment.NewTrack(segment.KindSubtitles, 0)
+	for _, test := range []struct {
+		// fields follows the start of the description in the encoder data that c36299b has stored.
+		fields       string
+		storedTracks []segment.Track
+		expected     bool
+	}{
+		{heads, []segment.Track{video}, true},
+		{heads, []segment.Track{video, trackPacketAudit}, true},
+		{heads, []segment.Track{video, trackAudit}, false},
+		{heads, []segment.Track{firstAudioTrack, subtitles}, false},
+		{`},"Passages":[{"Data":{"Description":{` + heads + `}}]`, []segment.Track{segment.Track360p}, true},
+		{`"Format":"mpegts","Video":{"AwaitsAudit":true,"HasInBandSets":true}}`, []segment.Track{segment.Track360p}, false},
+		{packets, []segment.Track{video, trackAudit}, true},
+		{packets, []segment.Track{video, trackPacketAudit}, false},
+		{captions, []segment.Track{subtitles}, true},
+		{captions, []segment.Track{video}, false},
+		{cues, []segment.Track{subtitles}, true},
+		{cues, []segment.Track{subtitles, trackAudit}, false},
+	} {
+		encoded := json.RawMessage(fmt.Sprintf(`{"Format":2,"Description":{%s}`, test.fields))
+		job := encoder.Job{Manifest: &segment.Manifest{EncoderData: encoded}}
+		probe := encoder.Probe{Manifest: &segment.Manifest{EncoderData: encoded}}
+		var keys []segment.Key
+		for _, track := range test.storedTracks {
+			keys = append(keys, job.Title.Key(track, 0), job.Title.Key(trackAudit, 7)) // The second is a lease.
+		}
+		require.NoError(t, (&Encoder{}).InspectOutdatedVersion(t.Context(), job, keys, &probe))
+		require.Equal(t, test.expected, probe.Manifest.NeedsIndex, "%s with %v", test.fields, test.storedTracks)
+	}
+}
