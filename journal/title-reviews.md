@@ -1,5 +1,7 @@
 # Which stored titles survive an upgrade
 
+The reviews were deleted after c36299b. [upgrades.md](upgrades.md) describes what replaced them.
+
 ## Problem
 3212737 gave some sources wrong frames, and its manifests lack fields that later features need. Manifests and segments are
 write-once. A warmed archive must stay warm, but a wrong title must not be served for good.

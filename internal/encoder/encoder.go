@@ -44,6 +44,8 @@ type Probe struct {
 	HasStaleSubtitles bool
 	// IsIncomplete means that the probe has met a missing or damaged chunk.
 	IsIncomplete bool
+	// WasIncomplete is IsIncomplete of the stored probe. Reprober.CompareOutput sets it.
+	WasIncomplete bool
 }
 
 // LoadIndexPage is Job.LoadIndexPage for a probe that is not published.

@@ -19,7 +19,8 @@ func TestEveryFieldIsOutputUnlessItsTagSaysOtherwise(t *testing.T) {
 		Tracks map[int]track
 	}
 	stored := probe{Tracks: map[int]track{1: {Gains: []float64{1, 2}}, 2: {}}}
-	require.NoError(t, CompareFields(stored, probe{Tracks: map[int]track{1: {Gains: []float64{1, 2}, Page: 7}, 2: {Gains: []float64{}}}}))
+	equivalent := probe{Tracks: map[int]track{1: {Gains: []float64{1, 2}, Page: 7}, 2: {Gains: []float64{}}}}
+	require.NoError(t, CompareFields(stored, equivalent))
 	for expectedPath, probed := range map[string]probe{
 		".Video":              {Video: &track{}, Tracks: stored.Tracks},
 		".Tracks":             {},

@@ -1,4 +1,4 @@
-# An edit under the segments of 3212737 mixed two contents (partly open)
+# An edit under the segments of 3212737 mixed two contents
 
 **Found by** the developers (models), who had [recorded it as a limit](known-limits-of-upgrades.md).
 
@@ -28,3 +28,5 @@ The last two exceed the rendition's bit rate. So a difference of 32 or more coun
 `TestEditBeforeAnUpgradeSupersedesSegmentsWithoutDigests`, in which no review finds the edit, is expected to fail.
 
 **Test.** `TestReviewOfASegmentWithoutADigestFindsAnEditedFrame`, `TestReviewMarksEntriesOfAPlainFileWithoutADigest`.
+
+**Closed** by [deleting the reviews](../upgrades.md). Every title of 3212737 now gets a new version, so no segment is added beside the old ones. `TestEditBeforeAnUpgradeSupersedesSegmentsWithoutDigests` passes on a real store of that release.

@@ -1,4 +1,4 @@
-# Wrong answers from the stores of earlier releases (open)
+# Wrong answers from the stores of earlier releases
 
 **Found by** the developers (models), who had recorded each as a limit. Each was repeated with the released program, and then the current one on its data directory.
 
@@ -27,3 +27,5 @@ so acting on it would discard right titles. [The review now compares decoded fra
 
 A lecture that 97a6821 had stored with silence played its sound 0.7 s after the first request. With the workers paused, the silence was served after 2.1 s.
 A longer wait would keep the ready segments of all right titles from playing without workers. The README lists this with the other limits of the review.
+
+**Closed** by [deleting the reviews](../upgrades.md). All three titles now get a new version, for which viewers wait while there are workers.

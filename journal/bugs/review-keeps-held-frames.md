@@ -13,3 +13,5 @@ smallest.
 sample: a wrong segment outside it stays.
 
 **Test.** `TestReviewOfASegmentFindsAHeldFrame`.
+
+**Closed** by [deleting the reviews](../upgrades.md). Every title of these releases now gets a new version, including MPEG-PS with short pauses.

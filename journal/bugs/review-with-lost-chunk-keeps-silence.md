@@ -21,3 +21,5 @@ it stays until the chunk returns or the title is purged: see known-limits-of-med
 
 **Tests.** `TestReviewThatLacksAChunkStillFindsAWrongSegment`, `TestReviewFindsSilenceOfAStillImageBesideAMissingChunk`.
 `TestReviewFindsSilenceWhoseAudioIsInAMissingChunk` is expected to fail.
+
+**Closed** by [deleting the reviews](../upgrades.md). The title now gets a new version, which refuses the segments of the lost chunk.

@@ -22,6 +22,8 @@ func (e *Encoder) AdoptSettings(stored *segment.Manifest) encoder.Encoder {
 	prober.usesBFrames, prober.copyLimits = false, remux.Limits{}
 	if len(stored.Original.Tracks) > 0 {
 		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
+	} else {
+		prober.copyLimits.VideoRefusal = stored.Original.Refusals[segment.TrackOriginal]
 	}
 	for _, track := range stored.Tracks {
 		if track.Track.Kind() == segment.KindVideo {
@@ -39,7 +41,9 @@ func (e *Encoder) CompareOutput(ctx context.Context, job encoder.Job, probe *enc
 	probed, err := reader.DecodeTitleData(probe.Manifest)
 	if err := cmp.Or(storedErr, err); err != nil {
 		return err
-	} else if err := reader.CheckUnreadRanges(ctx, job.File, stored.UnreadRanges); err != nil {
+	}
+	probe.WasIncomplete = len(stored.UnreadRanges) > 0
+	if err := reader.CheckUnreadRanges(ctx, job.File, stored.UnreadRanges); err != nil {
 		return err
 	}
 	if len(job.Manifest.Original.Tracks) == 0 && stored.Remux != nil && probed.Remux != nil {

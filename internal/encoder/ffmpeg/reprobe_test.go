@@ -10,30 +10,26 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
-	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
-// compareOutput compares the probe of title with a new one by probeFile.
-func (title *testTitle) compareOutput(
-	t *testing.T, probeFile func(*Encoder) (encoder.Probe, error),
-) (encoder.Probe, error) {
-	probe, err := probeFile(title.encoder.AdoptSettings(title.Manifest).(*Encoder))
+// reprobeSource returns a new probe of title, and the result of comparing it with the first.
+func (title *testTitle) reprobeSource(t *testing.T) (encoder.Probe, error) {
+	probe, err := title.encoder.AdoptSettings(title.Manifest).Probe(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)
 	err = title.encoder.CompareOutput(t.Context(), title.newJob(segment.TrackManifest, 0, 1), &probe)
 	return probe, cmp.Or(err, encoder.CompareFields(title.Manifest, probe.Manifest))
 }
 
-func (title *testTitle) reprobeSource(t *testing.T) (encoder.Probe, error) {
-	return title.compareOutput(t, func(e *Encoder) (encoder.Probe, error) { return e.Probe(t.Context(), segment.TitleRef{}, title.file) })
-}
-
 func TestOutputDoesNotDependOnTheSettingsOfTheSecondProbe(t *testing.T) {
 	t.Parallel()
-	data := generateFile(t, "mp4", "-f lavfi -i testsrc2=s=64x48:d=3 -f lavfi -i anoisesrc=d=3:seed=1 -map 0 -map 1 -map 1 -b:a:0 16k -b:a:1 96k")
-	allLimits := []remux.Limits{{}, {VideoBitsPerSecond: 1, AudioBitsPerSecond: 50_000}, {VideoBitsPerSecond: 1e9, AudioBitsPerSecond: 1e9}}
+	data := generateFile(t, "mp4", "-f lavfi -i testsrc2=s=64x48:d=3 -f lavfi -i anoisesrc=d=3:seed=1 "+
+		"-map 0 -map 1 -map 1 -b:a:0 16k -b:a:1 96k")
+	allLimits := []remux.Limits{
+		{}, {VideoBitsPerSecond: 1, AudioBitsPerSecond: 50_000}, {VideoBitsPerSecond: 1e9, AudioBitsPerSecond: 1e9},
+	}
 	for index, limits := range allLimits {
 		title := newTestTitle(t, data)
 		title.encoder.copyLimits, title.encoder.usesBFrames = limits, index%2 == 0
@@ -41,30 +37,13 @@ func TestOutputDoesNotDependOnTheSettingsOfTheSecondProbe(t *testing.T) {
 		title.Probe, err = title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
 		require.NoError(t, err)
 		title.encoder.copyLimits, title.encoder.usesBFrames = allLimits[(index+2)%len(allLimits)], index%2 == 1
-		_, err = title.reprobeSource(t)
+		probe, err := title.reprobeSource(t)
 		require.NoError(t, err, limits)
+		require.Equal(t, title.Manifest.Original.Refusals[segment.TrackOriginal],
+			probe.Manifest.Original.Refusals[segment.TrackOriginal])
 		title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[1].DecoderDelay++ })
 		_, err = title.reprobeSource(t)
 		require.ErrorIs(t, err, segment.ErrSuperseded)
-	}
-}
-
-func TestIndexPassOfAnOrdinaryTitleGivesTheOutputOfItsSampledProbe(t *testing.T) {
-	t.Parallel()
-	for _, extension := range []string{"mp4", "mkv", "ts"} {
-		t.Run(extension, func(t *testing.T) {
-			t.Parallel()
-			const seconds = 20
-			title := probeWithOriginal(t, generateFile(t, extension, "-f lavfi -i testsrc2=s=64x48:r=30000/1001:d=%d -f lavfi -i sine=d=%[1]d "+
-				"-c:v libx264 -g 50 -c:a aac -b:v %d -maxrate %[2]d -bufsize %[2]d -x264-params nal-hrd=cbr",
-				seconds, 9*container.ReadBudgetBytes/seconds))
-			require.Greater(t, title.file.Size(), int64(container.ReadBudgetBytes))
-			_, err := title.compareOutput(t, func(e *Encoder) (encoder.Probe, error) {
-				result, err := e.IndexSource(t.Context(), segment.TitleRef{}, title.file, func(int64) error { return nil })
-				return result.Probe, err
-			})
-			require.NoError(t, err)
-		})
 	}
 }
 

@@ -61,7 +61,9 @@ func (d *auditedData) needsAudit(track segment.Track, kind segment.TrackKind) (i
 }
 
 // InspectOutdatedVersion implements encoder.Reprober.
-func (e *Encoder) InspectOutdatedVersion(ctx context.Context, job encoder.Job, storedKeys []segment.Key, probe *encoder.Probe) error {
+func (e *Encoder) InspectOutdatedVersion(
+	ctx context.Context, job encoder.Job, storedKeys []segment.Key, probe *encoder.Probe,
+) error {
 	data, err := reader.DecodeTitleData(job.Manifest)
 	probed, probedErr := reader.DecodeTitleData(probe.Manifest)
 	if err := cmp.Or(err, probedErr); err != nil {

@@ -31,7 +31,8 @@ func (s *server) resolveAllTracks(
 // keeps the old tracks if the new ones are not probed in time, so that the video plays.
 func (s *server) updateSubtitles(c *call, title segment.TitleRef, manifest titles.Manifest) titles.Manifest {
 	subtitles, replacement := s.findSubtitleManifest(c, title, manifest)
-	if subtitles != title && replacement.IsOutdated() && s.Titles.WaitForUpgrade(c.getContext(), subtitles, replacement, s.newUpgrader()) == nil {
+	if subtitles != title && replacement.IsOutdated() &&
+		s.Titles.WaitForUpgrade(c.getContext(), subtitles, replacement, s.newUpgrader()) == nil {
 		subtitles, replacement = s.findSubtitleManifest(c, title, manifest)
 	}
 	if subtitles == title {

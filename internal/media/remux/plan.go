@@ -37,6 +37,8 @@ const (
 type Limits struct {
 	// VideoBitsPerSecond is the highest peak bit rate of an original. 0 allows none.
 	VideoBitsPerSecond int
+	// VideoRefusal, if set, is the reason for a VideoBitsPerSecond of 0.
+	VideoRefusal string
 	// AudioBitsPerSecond is the highest bit rate of audio that is copied beside encoded video.
 	AudioBitsPerSecond int
 }
@@ -56,6 +58,8 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video)
 	} else if err := recordRefusal(original, segment.TrackOriginal, err); err != nil {
 		return nil, err
+	} else if limits.VideoRefusal != "" {
+		original.Refusals[segment.TrackOriginal] = limits.VideoRefusal
 	}
 	for offset, encoded := range manifest.Tracks {
 		if encoded.Track.Kind() != segment.KindAudio || source.Description.Video == nil {

@@ -120,8 +120,6 @@ func (p *indexPass) storeProbe(ctx context.Context, name string) (encoder.Probe,
 		task.usedProbe.Store(nil) // The next load sets it to the stored manifest, which can be that of a concurrent probe.
 	} else if err != nil {
 		return encoder.Probe{}, err
-	} else if stored.IsObsolete() {
-		return encoder.Probe{}, fmt.Errorf("%w: an earlier release has probed it", segment.ErrSuperseded)
 	}
 	return p.storeLaterProbe(ctx, name)
 }
@@ -130,7 +128,9 @@ func (p *indexPass) storeProbe(ctx context.Context, name string) (encoder.Probe,
 func (p *indexPass) storeLaterProbe(ctx context.Context, name string) (encoder.Probe, error) {
 	e, task := p.executor, p.task
 	probe, err := e.reprobeTitle(ctx, task, name, segment.IndexedManifestIndex, p.newProbeFunc(ctx))
-	if p.result == nil || err != nil && !errors.Is(err, segment.ErrSuperseded) {
+	if errors.Is(err, errUnconfirmedOutput) {
+		return probe, nil // The record names the damage.
+	} else if p.result == nil || err != nil && !errors.Is(err, segment.ErrSuperseded) {
 		return probe, err
 	}
 	stored, storedErr := e.reloadManifest(ctx, task, name)

@@ -35,8 +35,6 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest, re
 		}
 		if awaited := request.GetAwaitedScan(); awaited != nil {
 			return e.newScanControl(ctx, task, job.Manifest).pollScan(ctx, awaited)
-		} else if task.isRebuild {
-			job.Scans = nil
 		}
 		e.remuxCount.Add(1)
 		defer e.remuxCount.Add(-1)
@@ -45,12 +43,7 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest, re
 			return err
 		}
 		defer e.remuxBudget.Release(task.Title.ID, weight)
-		if task.isRebuild {
-			response.Data, err = e.rebuildSegment(ctx, task, job)
-		} else {
-			response.Data, err = e.buildCopiedSegment(ctx, job, request.GetShouldEncode())
-		}
-		if err != nil {
+		if response.Data, err = e.buildCopiedSegment(ctx, task, job, request.GetShouldEncode()); err != nil {
 			return err
 		}
 		if stored := response.Data; request.GetShouldPublish() {
@@ -75,8 +68,11 @@ func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest, re
 	return response, err
 }
 
-func (e *Executor) buildCopiedSegment(ctx context.Context, job encoder.Job, shouldEncode bool) (built []byte, err error) {
-	if !shouldEncode {
+func (e *Executor) buildCopiedSegment(ctx context.Context, task Task, job encoder.Job, shouldEncode bool) (built []byte, err error) {
+	if task.isRebuild {
+		job.Scans = nil
+		return e.rebuildSegment(ctx, task, job)
+	} else if !shouldEncode {
 		return e.config.Encoder.Remux(ctx, job)
 	}
 	job.Threads = max(e.config.ReplacementThreads, 1)

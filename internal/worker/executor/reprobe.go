@@ -12,26 +12,32 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// errUnconfirmedOutput keeps a version whose ready segments can be all that is left of a chunk.
+var errUnconfirmedOutput = problem.Errorf(problem.SourceDamaged,
+	"a chunk is missing or damaged, so a new probe cannot confirm the stored one: restore the chunk, or purge the title")
+
 // reprobeTitle returns the result of probeFile, as the later manifest at index of the task's version.
 // It fails with segment.ErrSuperseded unless that gives the output of the stored manifest.
-func (e *Executor) reprobeTitle(ctx context.Context, task Task, name string, index uint32, probeFile probeFunc) (encoder.Probe, error) {
+func (e *Executor) reprobeTitle(
+	ctx context.Context, task Task, name string, index uint32, probeFile probeFunc,
+) (encoder.Probe, error) {
 	stored, err := e.loadTaskManifest(ctx, task, name)
 	if err != nil {
 		return encoder.Probe{}, err
 	}
 	prober := e.config.Encoder
-	if reprober, isReprober := prober.(encoder.Reprober); isReprober {
+	if reprober, isReprober := prober.(encoder.Reprober); isReprober && !stored.IsObsolete() {
 		prober = reprober.AdoptSettings(stored)
 	}
 	probe, err := e.probeWithOrigin(ctx, task, name, prober, probeFile)
 	if err != nil {
 		return probe, err
 	} else if stored.IsObsolete() {
-		return probe, fmt.Errorf("%w: its manifest does not determine the output that an earlier release has stored", segment.ErrSuperseded)
+		return probe, fmt.Errorf("%w: its manifest does not determine what an earlier release has stored", segment.ErrSuperseded)
 	}
-	if err = e.compareOutput(ctx, task, stored, &probe); errors.Is(err, segment.ErrSuperseded) && probe.IsIncomplete && stored.IsOutdated() {
-		return probe, problem.Errorf(problem.SourceDamaged, "a chunk is missing or damaged, so a new probe cannot confirm "+
-			"the version that an earlier release has stored: restore the chunk, or purge the title")
+	err = e.compareOutput(ctx, task, stored, &probe)
+	if errors.Is(err, segment.ErrSuperseded) && probe.IsIncomplete && !probe.WasIncomplete {
+		return probe, errUnconfirmedOutput
 	} else if err != nil {
 		return probe, err
 	}
@@ -59,9 +65,6 @@ func (e *Executor) compareOutput(ctx context.Context, task Task, stored *segment
 				return err
 			}
 		}
-	}
-	if len(stored.Original.Tracks) == 0 {
-		probe.Manifest.Original.Refusals = stored.Original.Refusals // The new ones would name the adopted settings.
 	}
 	return encoder.CompareFields(stored, probe.Manifest)
 }

@@ -76,15 +76,19 @@ func TestNoSegmentIsEncodedBeforeTheUpgradeOfItsVersion(t *testing.T) {
 		editProbe    func(*encoder.Probe) error
 		expectedCode problem.Code
 	}{
-		"3212737":                       {map[uint32]uint32{0: 0}, nil, problem.VersionGone},
-		"97a6821, probed by c36299b":    {map[uint32]uint32{0: 2, 3: 3}, nil, problem.VersionGone},
-		"97a6821, a chunk is missing":   {map[uint32]uint32{0: 2}, editProbe(0, true), problem.VersionGone},
-		"97a6821, the source is lost":   {map[uint32]uint32{0: 2}, failWith(problem.SourceDamaged), problem.SourceDamaged},
-		"97a6821, it is archived":       {map[uint32]uint32{0: 2}, failWith(problem.SourceArchived), problem.SourceArchived},
-		"same output":                   {map[uint32]uint32{0: 3}, editProbe(0, false), ""},
-		"same output without a chunk":   {map[uint32]uint32{0: 3}, editProbe(0, true), ""},
-		"other output":                  {map[uint32]uint32{0: 3}, editProbe(time.Second, false), problem.VersionGone},
-		"other output without a chunk":  {map[uint32]uint32{0: 3}, editProbe(time.Second, true), problem.SourceDamaged},
+		"3212737":                      {map[uint32]uint32{0: 0}, nil, problem.VersionGone},
+		"97a6821, probed by c36299b":   {map[uint32]uint32{0: 2, 3: 3}, nil, problem.VersionGone},
+		"97a6821, a chunk is missing":  {map[uint32]uint32{0: 2}, editProbe(0, true), problem.VersionGone},
+		"97a6821, the source is lost":  {map[uint32]uint32{0: 2}, failWith(problem.SourceDamaged), problem.SourceDamaged},
+		"97a6821, it is archived":      {map[uint32]uint32{0: 2}, failWith(problem.SourceArchived), problem.SourceArchived},
+		"same output":                  {map[uint32]uint32{0: 3}, editProbe(0, false), ""},
+		"same output without a chunk":  {map[uint32]uint32{0: 3}, editProbe(0, true), ""},
+		"other output":                 {map[uint32]uint32{0: 3}, editProbe(time.Second, false), problem.VersionGone},
+		"other output without a chunk": {map[uint32]uint32{0: 3}, editProbe(time.Second, true), problem.SourceDamaged},
+		"both probes lack a chunk": {map[uint32]uint32{0: 3}, func(probe *encoder.Probe) error {
+			probe.WasIncomplete = true
+			return editProbe(time.Second, true)(probe)
+		}, problem.VersionGone},
 		"the source is unsupported now": {map[uint32]uint32{0: 3}, failWith(problem.UnsupportedMedia), problem.VersionGone},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -130,7 +134,9 @@ func TestRebuildUsesTheManifestUnderWhichItsDigestWasStored(t *testing.T) {
 	for index, revision := range map[uint32]uint32{0: 1, 2: 2, 3: 3} {
 		store.storeManifest(t, manifest, index, revision)
 	}
-	executor := New(Config{Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: pageRebuilder{}})
+	executor := New(Config{
+		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: pageRebuilder{},
+	})
 	defer executor.Close()
 	rebuildSegment := func(stored string) (string, error) {
 		store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), segment.EncodeDigestRecord(segment.ComputeDigest([]byte(stored))))
@@ -149,4 +155,29 @@ func TestRebuildUsesTheManifestUnderWhichItsDigestWasStored(t *testing.T) {
 		require.Equal(t, expectedCode == problem.VersionGone, store.getText(t, segment.TrackSuperseded) != "")
 		store.objects.Store(testTitle.Key(segment.TrackSuperseded, 0), []byte("cause"))
 	}
+}
+
+func TestIndexPassThatLacksAChunkKeepsAVersionOfTheIntactSource(t *testing.T) {
+	store := newRestorableStore()
+	executeTask := store.newWorker(t, newIndexingEncoder(func(result *encoder.IndexResult) {
+		result.Status, result.Detail, result.Probe.IsIncomplete = encoder.IndexDamaged, "chunk 1 is missing", true
+		result.Probe.Manifest.Duration /= 2
+	}))
+	require.NoError(t, executeTask(segment.TrackManifest))
+	require.NoError(t, executeTask(segment.TrackIndexRecord))
+	require.Equal(t, "chunk 1 is missing", store.readIndexRecord(t, testTitle).Damage)
+	require.Empty(t, store.getText(t, segment.TrackSuperseded))
+}
+
+func TestIndexPassSupersedesAnObsoleteVersionOnlyIfItsSourcePlays(t *testing.T) {
+	store := newRestorableStore()
+	store.storeManifest(t, describeTestTitle(t), 0, 2)
+	indexer := newIndexingEncoder(func(result *encoder.IndexResult) {
+		result.Status, result.Probe.Manifest = encoder.IndexDamaged, nil
+	})
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(store.newWorker(t, indexer)(segment.TrackIndexRecord)))
+	require.Empty(t, store.getText(t, segment.TrackSuperseded))
+	indexer.editResult = nil
+	require.Equal(t, problem.VersionGone, problem.GetCode(store.newWorker(t, indexer)(segment.TrackIndexRecord)))
+	require.Empty(t, store.readIndexRecord(t, segment.NewTitleRef(testTitle.ID, fake.Revision, testProfile, 1)).Damage)
 }
