@@ -33,7 +33,8 @@ type headServer struct {
 func (s *headServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	const maxHeadBytes = 32 << 10
 	var first, last int
-	if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil && first > 0 && last-first < maxHeadBytes {
+	_, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	if err == nil && first > 0 && last-first < maxHeadBytes {
 		s.headCount.Add(1)
 		s.barrier.RLock()
 		defer s.barrier.RUnlock()

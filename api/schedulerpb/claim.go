@@ -260,7 +260,7 @@ func (x *Outcome) decode() (claim.Outcome, error) {
 		BusyTime: DecodeDuration(x.GetBusyTimeUs()), IsCostSample: x.GetIsCostSample(), MissingPart: (*claim.ID)(x.MissingPart),
 		ReadTime: DecodeDuration(x.GetReadTimeUs()),
 	}
-	if outcome.Kind == claim.Failed {
+	if outcome.Kind == claim.Failed || x.GetErrorCode() != "" {
 		outcome.Err = problem.Errorf(problem.Code(x.GetErrorCode()), "%s", x.GetErrorMessage())
 	}
 	return outcome, err

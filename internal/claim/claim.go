@@ -194,6 +194,6 @@ type Outcome struct {
 	IsCostSample bool
 	// MissingPart is MissingPartError.ID if Err is one.
 	MissingPart *ID
-	// Err is the cause of a Failed outcome, with its problem.Code.
+	// Err is the cause of a Failed outcome, with its problem.Code. In the Encoded outcome of an index pass, it is the damage found.
 	Err error
 }

@@ -58,8 +58,9 @@ func (c SourceCosts) FindCostliest(fallback uint32) uint32 {
 		if cost.Preroll == math.MaxUint8*prerollUnit {
 			cost.Preroll = max(cost.Preroll, preroll+Duration)
 		}
+		preroll = cost.Preroll
 		// The last segment is short, and has no successor.
-		if preroll = cost.Preroll; offset+1 < c.Len() && cmp.Or(cmp.Compare(preroll, highest.Preroll), cmp.Compare(cost.Bytes, highest.Bytes)) > 0 {
+		if offset+1 < c.Len() && cmp.Or(cmp.Compare(preroll, highest.Preroll), cmp.Compare(cost.Bytes, highest.Bytes)) > 0 {
 			highest, fallback = cost, offset
 		}
 	}

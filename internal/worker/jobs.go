@@ -58,6 +58,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 				w.manager.HandleHeld(now, started.ID, isHeld)
 			})
 		},
+		OnDamage: func(damage error) { w.update(func(time.Duration) { w.manager.HandleDamage(started.ID, damage) }) },
 		GetBusyTime: func() (busyTime time.Duration) {
 			w.update(func(now time.Duration) { busyTime = w.manager.GetBusyTime(now, started.ID) })
 			return busyTime

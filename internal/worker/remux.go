@@ -63,7 +63,8 @@ func newRemuxServer(owner *worker, config Config) *remuxServer {
 		remuxPermits:    fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
 		faultLimiter:    rate.Sometimes{Interval: minFaultInterval},
 		remuxCount:      metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
-		remuxBytes:      metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
+		remuxBytes: metrics.NewCounter(
+			prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
 		declineCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "playhead_remuxes_declined_total", Help: "Remuxes left to another worker during urgent encodes.",
 		}),

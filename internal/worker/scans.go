@@ -12,7 +12,9 @@ import (
 const maxUnclaimedScanCount = 4
 
 // newScanRequester returns the requester of a job that starts with the segment at index, which has slack.
-func (w *worker) newScanRequester(title segment.TitleRef, track segment.Track, index uint32, slack time.Duration) executor.ScanRequester {
+func (w *worker) newScanRequester(
+	title segment.TitleRef, track segment.Track, index uint32, slack time.Duration,
+) executor.ScanRequester {
 	dueAt := time.Now().Add(slack)
 	return func(ctx context.Context, scanTrack segment.Track, end uint32) (uint32, error) {
 		stated, results := &claim.ScanDemand{

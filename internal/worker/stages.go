@@ -62,11 +62,13 @@ func startStageTimer(timed claim.Claim, phase stage) *stageTimer {
 // recordElapsed must precede each change of the timer's state.
 func (t *stageTimer) recordElapsed() {
 	current, now := t.phase, time.Now()
-	if current == stageEncode && t.isHeld {
+	switch {
+	case current != stageEncode:
+	case t.isHeld:
 		current = stageScan
-	} else if current == stageEncode && t.isSuspended {
+	case t.isSuspended:
 		current = stageSuspended
-	} else if current == stageEncode && t.isBlocked {
+	case t.isBlocked:
 		current = stageRead
 	}
 	if current < stageCount {

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// A scheduler lists the latest maxDamagedTitleCount titles in which playback has met damage, each for damageRetention.
+// A scheduler lists the latest maxDamagedTitleCount titles in which workers have met damage, each for damageRetention.
 const (
 	maxDamagedTitleCount = 1000
 	damageRetention      = 24 * time.Hour
@@ -28,8 +29,22 @@ type damage struct {
 type damageList []damage
 
 func (l *damageList) addDamage(added damage) {
-	*l = slices.DeleteFunc(*l, func(listed damage) bool { return listed.titleID == added.titleID })
+	l.removeTitle(added.titleID)
 	*l = append((*l)[max(len(*l)+1-maxDamagedTitleCount, 0):], added)
+}
+
+func (l *damageList) removeTitle(titleID string) {
+	*l = slices.DeleteFunc(*l, func(listed damage) bool { return listed.titleID == titleID })
+}
+
+// applyOutcome follows the verdict of an index pass, and the end of a version, which a repair causes.
+func (l *damageList) applyOutcome(now time.Duration, titleID string, outcome claim.Outcome) {
+	switch isVerdict := outcome.Kind == claim.Encoded && outcome.Key.Track == segment.TrackIndexRecord; {
+	case isVerdict && outcome.Err != nil:
+		l.addDamage(damage{titleID, outcome.Key, outcome.Err, now})
+	case isVerdict, outcome.Err != nil && problem.GetCode(outcome.Err) == problem.VersionGone:
+		l.removeTitle(titleID)
+	}
 }
 
 // RecordDamage records that workers have failed with err, whose code is problem.SourceDamaged, at a copied segment.

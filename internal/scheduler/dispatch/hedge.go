@@ -57,16 +57,20 @@ func (t *leaseTable) checkWorkers() {
 		t.expireLeases(silent)
 	}
 	for _, held := range overdueLeases {
-		switch {
-		case held.isHedge && len(held.holder.slots) == 0:
-			// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
-			t.revokeLease(held, held.Segments.End)
-		case held.isHedge && held.nextIndex == held.Segments.Start &&
-			(held.isStalled || t.now-held.progressedAt > demand.MustDeadline/2):
-			t.recordStalledHedge(held)
-		case !held.isHedge && t.hasHedgeBudget(held.track.title):
-			t.hedgeLease(held)
-		}
+		t.handleOverdueLease(held)
+	}
+}
+
+func (t *leaseTable) handleOverdueLease(held *lease) {
+	switch {
+	case held.isHedge && len(held.holder.slots) == 0:
+		// The holder cannot publish either, and its lease would prevent another hedge until the publish timeout.
+		t.revokeLease(held, held.Segments.End)
+	case held.isHedge && held.nextIndex == held.Segments.Start &&
+		(held.isStalled || t.now-held.progressedAt > demand.MustDeadline/2):
+		t.recordStalledHedge(held)
+	case !held.isHedge && t.hasHedgeBudget(held.track.title):
+		t.hedgeLease(held)
 	}
 }
 

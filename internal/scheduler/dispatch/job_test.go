@@ -95,3 +95,15 @@ func TestAWorkerCanRequestAnIndexPass(t *testing.T) {
 	require.Empty(t, h.advanceTime(10*time.Minute, func() []claim.Claim { return h.reportSlots(1, claim.IdleSlack) }))
 	require.Empty(t, h.failures)
 }
+
+func TestTheStatusFollowsTheVerdictOfEachIndexPass(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	for number, verdict := range []error{errDamaged, nil} {
+		h.reportSlots(1, claim.IdleSlack)
+		pass := h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), uint32(number), demand.Background))[0]
+		h.reportOutcome(pass, claim.Outcome{Kind: claim.Encoded, Err: verdict})
+		h.reportOutcome(pass, claim.Outcome{Kind: claim.Published})
+		status, _ := h.BuildStatus(func() {})
+		require.Len(t, status.DamagedTitles, 1-number)
+	}
+}

@@ -174,6 +174,9 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 		sender.hasOverdueEncode = false // The store's ready event can have ended the lease already.
 		sender.faults.recordSuccess()
 	}
+	if reported := t.titles.byVersion[outcome.Key.Title]; reported != nil {
+		t.damages.applyOutcome(t.now, reported.ID, outcome)
+	}
 	if offset < 0 {
 		return
 	}

@@ -253,7 +253,7 @@ func (t *leaseTable) markReady(current *track, index uint32) {
 		t.titles.scheduleRescan(current.title, t.now)
 	}
 	current.endBackoff()
-	if pending.failure != nil {
+	if pending.failure != nil && !current.isPass() {
 		t.damages = slices.DeleteFunc(t.damages, func(listed damage) bool { return listed.key == current.title.Key(current.id, index) })
 	}
 	if pending.viewerCount > 0 && current.title.hasSnapshot && !current.isPass() {

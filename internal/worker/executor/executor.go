@@ -69,8 +69,10 @@ type Task struct {
 	// ScanStart is that of claim.Claim.
 	ScanStart   uint32
 	RequestScan ScanRequester
-	// GetBusyTime returns the time for which the task has had a core. Only an index pass needs it.
+	// GetBusyTime returns the time for which the task has had a core, and OnDamage precedes the
+	// OnEncoded of a damaged title. Only an index pass needs them.
 	GetBusyTime func() time.Duration
+	OnDamage    func(damage error)
 	// PartsToJoin, if set, holds the result of each part of the one segment, which then needs no encode.
 	PartsToJoin [][]byte
 	// Part, NextParts, Tier, IsBlocking, Threads and Suspension are passed on to encoder.Job.

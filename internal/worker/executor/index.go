@@ -39,6 +39,8 @@ func (e *Executor) indexTitle(ctx context.Context, task Task, name string) error
 	record := segment.EncodeIndexRecord(pass.buildRecord(ctx, probe))
 	if ctx.Err() != nil {
 		return ctx.Err() // The times are those of an unfinished encode.
+	} else if pass.result.Status != encoder.IndexOK && task.OnDamage != nil {
+		task.OnDamage(problem.Errorf(problem.SourceDamaged, "%s", pass.result.Detail))
 	}
 	return e.newPublisher(ctx, task)(task.Segments.Start, record)
 }
@@ -63,7 +65,8 @@ func cloneProbe(probe encoder.Probe) (encoder.Probe, error) {
 	return probe, err
 }
 
-// indexSource returns a result with a manifest. Its pages never have the keys of a sampled probe's, which can be published concurrently.
+// indexSource returns a result with a manifest. Its pages never have the keys
+// of a sampled probe's, which can be published concurrently.
 func indexSource(
 	ctx context.Context, prober encoder.Encoder, title segment.TitleRef, file source.File, reportProgress func(int64) error,
 ) (result encoder.IndexResult, err error) {
@@ -106,9 +109,10 @@ func (p *indexPass) readSource(ctx context.Context, prober encoder.Encoder, file
 func (p *indexPass) storeProbe(ctx context.Context, name string) (encoder.Probe, error) {
 	e, task := p.executor, p.task
 	stored, err := e.loadTaskManifest(ctx, task, name)
-	if _, isDescriber := e.config.Catalog.(source.Describer); isDescriber && err == nil {
+	switch _, isDescriber := e.config.Catalog.(source.Describer); {
+	case isDescriber && err == nil:
 		return encoder.Probe{Manifest: stored}, p.readSource(ctx, e.config.Encoder, task.getEncoderFile())
-	} else if errors.Is(err, model.ErrNotFound) {
+	case errors.Is(err, model.ErrNotFound):
 		probe, err := e.examineSource(ctx, task, name, true, func(ctx context.Context, task Task, name string) (encoder.Probe, error) {
 			return e.probeWithOrigin(ctx, task, name, e.config.Encoder, p.newProbeFunc(ctx))
 		})
@@ -118,7 +122,7 @@ func (p *indexPass) storeProbe(ctx context.Context, name string) (encoder.Probe,
 			return probe, err
 		}
 		task.usedProbe.Store(nil) // The next load sets it to the stored manifest, which can be that of a concurrent probe.
-	} else if err != nil {
+	case err != nil:
 		return encoder.Probe{}, err
 	}
 	return p.storeLaterProbe(ctx, name)
@@ -143,11 +147,11 @@ func (p *indexPass) storeLaterProbe(ctx context.Context, name string) (encoder.P
 	case p.result.Status != encoder.IndexOK, err == nil && slices.Equal(stored.EncoderData, probe.Manifest.EncoderData):
 		return probe, nil // The store has all that this pass has read.
 	}
-	return probe, p.supersedeVersion(ctx, name, probe.Manifest.Origin, err)
+	return probe, p.supersedeVersion(ctx, probe.Manifest.Origin, err)
 }
 
 // supersedeVersion gives the next generation the result of the pass, for which its viewers would otherwise wait again.
-func (p *indexPass) supersedeVersion(ctx context.Context, name string, origin segment.Origin, difference error) error {
+func (p *indexPass) supersedeVersion(ctx context.Context, origin segment.Origin, difference error) error {
 	e, title := p.executor, p.task.Title
 	next := p.task
 	next.Title = segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation+1)

@@ -72,7 +72,8 @@ func TestJobsOfAnIndexedVersionUseTheCompleteProbe(t *testing.T) {
 }
 
 func TestAPassWithOtherOutputSupersedesTheVersionAndIndexesTheNext(t *testing.T) {
-	store, indexer := newRestorableStore(), newIndexingEncoder(func(result *encoder.IndexResult) { result.Probe.Manifest.Duration++ })
+	store := newRestorableStore()
+	indexer := newIndexingEncoder(func(result *encoder.IndexResult) { result.Probe.Manifest.Duration++ })
 	executeTask := store.newWorker(t, indexer)
 	require.NoError(t, executeTask(segment.TrackManifest))
 	require.Equal(t, problem.VersionGone, problem.GetCode(executeTask(segment.TrackIndexRecord)))

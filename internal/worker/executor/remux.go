@@ -14,7 +14,9 @@ import (
 
 // Remux builds a segment of a copied track, and publishes it if request says so. It takes no slot
 // and bypasses the publish queue, so it never waits for an encode.
-func (e *Executor) Remux(ctx context.Context, request *workerpb.RemuxRequest, requestScan ScanRequester) (*workerpb.RemuxResponse, error) {
+func (e *Executor) Remux(
+	ctx context.Context, request *workerpb.RemuxRequest, requestScan ScanRequester,
+) (*workerpb.RemuxResponse, error) {
 	ctx, cancel := context.WithCancel(ctx) // It ends the demand for scans.
 	defer cancel()
 	index, response := request.GetIndex(), &workerpb.RemuxResponse{}
@@ -95,8 +97,8 @@ func (e *Executor) Probe(ctx context.Context, title segment.TitleRef) error {
 func (e *Executor) runProbe(ctx context.Context, title segment.TitleRef, index uint32) error {
 	published := make(chan error, 1)
 	err := e.Execute(ctx, Task{
-		Title: title, Track: segment.TrackManifest, Segments: segment.Range{Start: index, End: index + 1}, NeedsCompleteProbe: index == 0,
-		OnEncoded: func(uint32, []byte) {}, OnPublished: func(_ uint32, err error) { published <- err },
+		Title: title, Track: segment.TrackManifest, Segments: segment.Range{Start: index, End: index + 1},
+		NeedsCompleteProbe: index == 0, OnEncoded: func(uint32, []byte) {}, OnPublished: func(_ uint32, err error) { published <- err },
 	})
 	if err != nil {
 		return err

@@ -78,7 +78,9 @@ func (e *Executor) runScan(
 	if !isScanner {
 		return fmt.Errorf("encoder %T cannot scan title %s", e.config.Encoder, task.Title.ID)
 	}
-	job := encoder.Job{Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), LoadIndexPage: e.newPageLoader(task, manifest)}
+	job := encoder.Job{
+		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), LoadIndexPage: e.newPageLoader(task, manifest),
+	}
 	return scanner.Scan(ctx, job, scanned.kind, scanned.start, scanned.end, func(record encoder.ScanRecord) error {
 		onRecord(record)
 		return ctx.Err()

@@ -140,7 +140,8 @@ func TestAnUnreadableFrontierCostsAScanAndLosesNoFinding(t *testing.T) {
 		expected := []encoder.ScanRecord{{Start: time.Minute, End: 2 * time.Minute, Findings: []byte("finding")}}
 		for _, stored := range []string{"", "{", `{"format":2,"end_ns":999999999999999}`} {
 			if stored != "" {
-				cluster.objects.Store(testTitle.Key(segment.TrackKeyframeScan, cluster.findFrontier(segment.TrackKeyframeScan)), []byte(stored))
+				index := cluster.findFrontier(segment.TrackKeyframeScan)
+				cluster.objects.Store(testTitle.Key(segment.TrackKeyframeScan, index), []byte(stored))
 			}
 			cluster.scannedTime = 0
 			require.NoError(t, cluster.encodeAt(3*time.Minute))

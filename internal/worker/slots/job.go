@@ -35,6 +35,8 @@ type job struct {
 	isBlocked bool
 	// isHeld means that its output waits for a scan.
 	isHeld bool
+	// damage is claim.Outcome.Err for an index pass.
+	damage error
 }
 
 // isPass reports whether the job is an index pass. It keeps its slack and its progress for as long as it is preempted.

@@ -201,6 +201,13 @@ func (m *Manager) HandleBlocked(now time.Duration, id claim.ID, isBlocked bool) 
 	}
 }
 
+// HandleDamage precedes HandleEncoded for an index pass that has found damage.
+func (m *Manager) HandleDamage(id claim.ID, damage error) {
+	if held := m.findJob(id); held != nil {
+		held.damage = damage
+	}
+}
+
 // HandleEncoded records that a job has encoded its current segment, or its part. The
 // last segment frees the slot. It reports whether the job continues with another segment or part.
 func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment bool) {
@@ -210,7 +217,7 @@ func (m *Manager) HandleEncoded(now time.Duration, id claim.ID) (hasNextSegment 
 		return false
 	}
 	outcome := held.buildOutcome(claim.Encoded)
-	outcome.IsCostSample = held.threadCount == 1
+	outcome.IsCostSample, outcome.Err = held.threadCount == 1, held.damage
 	outcome.ReadTime = min(outcome.ReadTime, demand.MustDeadline) // Schedulers average it over all titles.
 	held.link.addOutcome(outcome)
 	if held.Part.IsWhole() {

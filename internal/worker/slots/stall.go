@@ -23,7 +23,8 @@ const (
 	maxDeferralTime = time.Second
 )
 
-// isStalled excludes a probe or an index pass that can be preempted: it could lose hours of progress while it waits for a slot again.
+// isStalled excludes a probe or an index pass that can be preempted:
+// it could lose hours of progress while it waits for a slot again.
 func (j *job) isStalled() bool {
 	return j.isBlocked && j.readTime >= max(stallTime, j.busyTime) && (j.Track.Kind() != segment.KindMetadata || j.Slack < 0)
 }

@@ -84,7 +84,7 @@ func (p *Pool) sendHedged(
 	case err == nil:
 		for member, failure := range call.failures {
 			// The first two are states of the cluster, which a quarantine would make worse. The last is one of the title.
-			if code := problem.Code(failure.GetCode()); code != problem.Busy && code != problem.StoreFull && code != problem.SourceDamaged {
+			if !slices.Contains([]problem.Code{problem.Busy, problem.StoreFull, problem.SourceDamaged}, problem.Code(failure.GetCode())) {
 				go member.reportFault(failure)
 			}
 		}
