@@ -40,8 +40,11 @@ func (e *Encoder) IndexSource(
 	} else if probeErr == nil {
 		result.Probe = probed
 	}
-	if code != problem.UnsupportedMedia {
-		damage = slices.Concat(damage, pass.ListOverwritten())
+	for _, current := range pass.ListOverwritten() {
+		if code != problem.UnsupportedMedia {
+			cause := fmt.Errorf("%s at offset %d", current.Cause, current.Start)
+			damage = append(slices.Clip(damage), sequential.Damage{Range: current.Range, Err: cause})
+		}
 	}
 	slices.SortFunc(damage, func(a, b sequential.Damage) int { return cmp.Compare(a.Start, b.Start) })
 	var causes []string
@@ -70,5 +73,5 @@ func (e *Encoder) IndexSource(
 func (e *Encoder) Scan(
 	ctx context.Context, job encoder.Job, kind encoder.ScanKind, start, end time.Duration, emit func(encoder.ScanRecord) error,
 ) error {
-	return scan.ScanRange(process.MarkConfidential(ctx, job.File.IsEncrypted()), e.runner, job, kind, start, end, emit)
+	return scan.EmitRecords(process.MarkConfidential(ctx, job.File.IsEncrypted()), e.runner, job, kind, start, end, emit)
 }

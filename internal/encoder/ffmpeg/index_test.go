@@ -79,7 +79,7 @@ func TestIndexPassReadsEachByteOnceAndKeepsTheOutput(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path, codec := filepath.Join(t.TempDir(), name), name[:strings.Index(name, ".")]
+			path, codec := filepath.Join(t.TempDir(), name), strings.Split(name, ".")[0]
 			runFFmpeg(t, nil, "-stream_loop -1 -i %s -f lavfi -i sine=r=48000 -fs 80M -c:v copy %s %s", clips[codec], options, path)
 			title := newTestTitle(t, nil)
 			title.encoder.copyLimits.VideoBitsPerSecond = 1e9
@@ -131,6 +131,16 @@ func TestIndexPassReportsAllDamage(t *testing.T) {
 			requireRanges(t, gaps, result)
 		})
 	}
+}
+
+func TestIndexPassTakesAJoinForNoDamage(t *testing.T) {
+	t.Parallel()
+	part := generateLargeSource(t, "mkv", "-live 1", 10)
+	title, size := newTestTitle(t, slices.Concat(part, part)), int64(len(part))
+	require.Equal(t, encoder.IndexOK, title.runIndexPass(t.Context(), t, title.file).Status)
+	zeros := source.Range{Start: size * 3 / 2, End: size*3/2 + 200<<10}
+	clear(title.file.data[zeros.Start:zeros.End])
+	requireRanges(t, []source.Range{zeros}, title.runIndexPass(t.Context(), t, title.file))
 }
 
 func TestIndexPassOfASourceThatDoesNotPlay(t *testing.T) {

@@ -40,6 +40,8 @@ type titleProbe struct {
 	// facts is set once the probe has read every packet. fragments can supply them.
 	facts     *scan.Facts
 	fragments *scan.FragmentScan
+	// overwritten holds the ranges without valid packets that the scan of a passage has found.
+	overwritten []scan.Overwritten
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata
@@ -47,7 +49,9 @@ type titleProbe struct {
 	pages    container.Pages
 }
 
-func (e *Encoder) probeFile(ctx context.Context, title segment.TitleRef, recorder *reader.UnreadRecorder, pass *scan.Content) (encoder.Probe, error) {
+func (e *Encoder) probeFile(
+	ctx context.Context, title segment.TitleRef, recorder *reader.UnreadRecorder, pass *scan.Content,
+) (encoder.Probe, error) {
 	var file source.File = recorder
 	if pass != nil {
 		file = pass.OpenFile()

@@ -81,6 +81,7 @@ func (p *titleProbe) joinPassages(ctx context.Context) error {
 	}
 	_ = group.Wait() // errs holds the results.
 	p.data = reader.TitleData{Format: reader.TitleDataFormat}
+	p.adoptOverwritten(probes)
 	var warnings []string
 	for index, probed := range probes {
 		if err := errs[index]; problem.GetCode(err) == problem.UnsupportedMedia {

@@ -61,7 +61,8 @@ func (e *Encoder) probeReadablePrefix(
 		prefix := prefixFile{&reader.PassageFile{File: failed, Ranges: container.Passage{{End: gap.Start}}}}
 		p := &titleProbe{
 			runner: e.runner, logger: e.logger.With("title", title.ID), source: source.NewReader(ctx, prefix), file: prefix,
-			data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames, readsEveryPacket: readsEveryPacket, isPartial: true,
+			data: reader.TitleData{Format: reader.TitleDataFormat}, usesBFrames: e.usesBFrames,
+			readsEveryPacket: readsEveryPacket, isPartial: true,
 		}
 		manifest, err := p.describePrefix(ctx, failed, gap, readErr)
 		if err == nil {

@@ -42,6 +42,7 @@ func (p *titleProbe) scanAllPackets(
 	if p.facts, err = (scan.Title{Data: data, LoadPage: pages.LoadPage, Runner: p.runner}).ScanAll(ctx, content, search); err != nil {
 		return err
 	}
+	p.overwritten = content.ListOverwritten()
 	return p.finishPass()
 }
 
@@ -51,6 +52,21 @@ func (p *titleProbe) finishPass() (err error) {
 		_, err = p.pass.Finish()
 	}
 	return err
+}
+
+// adoptOverwritten replaces the damage that an index pass has found with that of passages, because a join looks like damage.
+func (p *titleProbe) adoptOverwritten(passages []*passageProbe) {
+	if p.pass == nil {
+		return
+	}
+	p.pass.ClearOverwritten()
+	for _, passage := range passages {
+		for index := 0; passage != nil && index < len(passage.overwritten); index++ {
+			damage := passage.overwritten[index]
+			start := passage.ranges.FindSourceOffset(damage.Start)
+			p.pass.MarkOverwritten(source.Range{Start: start, End: start + damage.Length()}, damage.Cause)
+		}
+	}
 }
 
 // scanMXF precedes the description of MXF in an index pass, because ffprobe reads each partition of the file.

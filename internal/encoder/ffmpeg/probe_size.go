@@ -83,16 +83,19 @@ type keyframeSampler reader.Reader
 func (s *keyframeSampler) sampleKeyframes(ctx context.Context, extraTimes []time.Duration) ([]probe.Keyframe, error) {
 	description := s.Data.Description
 	times := description.Video.ListSampleTimes(sizeSampleCount)
-	if description.Format == media.FormatFLV {
+	switch {
+	case description.IsMPEG():
+	case description.Format == media.FormatFLV:
 		return nil, nil // Another codec configuration starts a passage.
-	} else if !description.IsMPEG() && !s.Data.GetIndex().HasStream(description.Video.Index) {
+	case !s.Data.GetIndex().HasStream(description.Video.Index):
 		return s.sampleUnindexedKeyframes(ctx, times)
-	} else if container.HasNALUnits(description.Video.Codec) && !description.IsMPEG() && !description.Video.HasInBandSets {
+	case container.HasNALUnits(description.Video.Codec) && !description.Video.HasInBandSets:
 		return nil, nil // Encoders that change the size of H.264 or HEVC put an SPS in every keyframe.
 	}
 	var positions []scan.SizeChange
 	for ordinal, instant := range append(times, extraTimes...) {
-		positions = append(positions, scan.SizeChange{Offset: s.Source.Size() * int64(2*ordinal+1) / (2 * sizeSampleCount), Time: instant})
+		offset := s.Source.Size() * int64(2*ordinal+1) / (2 * sizeSampleCount)
+		positions = append(positions, scan.SizeChange{Offset: offset, Time: instant})
 	}
 	return s.decodeKeyframes(ctx, positions)
 }
@@ -164,7 +167,8 @@ func (s *keyframeSampler) readKeyframe(reader *container.Reader, instant time.Du
 
 // decodeKeyframe returns the indexed keyframe before instant, unless its header is that of the first.
 func (s *keyframeSampler) decodeKeyframe(ctx context.Context, instant time.Duration) ([]probe.Keyframe, error) {
-	video, format, packets := s.Data.Description.Video, container.InferPacketFormat(s.Data.Description), container.NewReader(s.OpenSource())
+	video, packets := s.Data.Description.Video, container.NewReader(s.OpenSource())
+	format := container.InferPacketFormat(s.Data.Description)
 	configuration, _ := s.Data.GetIndex().ReadCodecConfiguration(s.LoadPage, video.Index) // Most codecs have none.
 	_, first, err := s.readKeyframe(container.NewReader(s.OpenSource()), video.Start)
 	if err != nil {

@@ -179,8 +179,8 @@ func TestDemuxerFindsThePicturesThatFFprobeLists(t *testing.T) {
 			data := generateFile(t, filepath.Ext(name)[1:], "-f lavfi -i testsrc2=s=320x240:d=4 -f lavfi -i sine=d=4 %s -c:a mp2", options)
 			// A recording can start and end within a packet.
 			data = slices.Concat(data[len(data)-100:], data, data[:100])
-			listing, err := exec.Command("ffprobe", append(strings.Fields("-v quiet -select_streams v -of compact -show_entries packet=pts,dts,flags"),
-				writeTemporaryFile(t, name, data))...).Output()
+			arguments := strings.Fields("-v quiet -select_streams v -of compact -show_entries packet=pts,dts,flags")
+			listing, err := exec.Command("ffprobe", append(arguments, writeTemporaryFile(t, name, data))...).Output()
 			require.NoError(t, err)
 			title, err := reader.DecodeTitleData(probeTitle(t, data).Manifest)
 			require.NoError(t, err)
@@ -203,11 +203,12 @@ func TestScanTimesTheFramesOfAProgramStreamAsJobsDo(t *testing.T) {
 	t.Parallel()
 	// Several frames share each timestamp, and there are more than the scan keeps at a time.
 	generatePart := func(frameCount, startSeconds int) []byte {
-		return generateFile(t, "vob", "-f lavfi -i testsrc2=s=64x48:r=30000/1001 -frames %d -c:v mpeg2video -bf 2 -q:v 30 -output_ts_offset %d",
-			frameCount, startSeconds)
+		return generateFile(t, "vob", "-f lavfi -i testsrc2=s=64x48:r=30000/1001 -frames %d "+
+			"-c:v mpeg2video -bf 2 -q:v 30 -output_ts_offset %d", frameCount, startSeconds)
 	}
 	long := generatePart(9000, 0)
-	for frameCount, data := range map[int][]byte{9000: long, 9600: slices.Concat(long, generatePart(300, 0), generatePart(300, 90_000))} {
+	joined := slices.Concat(long, generatePart(300, 0), generatePart(300, 90_000))
+	for frameCount, data := range map[int][]byte{9000: long, 9600: joined} {
 		title, err := reader.DecodeTitleData(probeTitle(t, data).Manifest)
 		require.NoError(t, err)
 		file, video := &memoryFile{data: data}, title.Description.Video

@@ -24,8 +24,9 @@ const (
 // Commands of CEA-608 channel 1.
 const (
 	rollUpTwoRows, rollUpFourRows, resumeDirectCaptioning, carriageReturn = 0x1425, 0x1427, 0x1429, 0x142D
-	EraseDisplayedMemory, eraseNonDisplayedMemory, EndOfCaption           = 0x142C, 0x142E, 0x142F
-	resumeCaptionLoading                                                  = 0x1420
+	EraseDisplayedMemory                                                  = 0x142C
+	EndOfCaption                                                          = 0x142F
+	resumeCaptionLoading, eraseNonDisplayedMemory                         = 0x1420, 0x142E
 )
 
 // MinTextPair is the lowest pair that starts with a character.

@@ -17,13 +17,16 @@ type Distant struct {
 	Modes []Mode `json:",omitempty"`
 }
 
+// Span is a range of timestamps.
 type Span struct{ Start, End time.Duration }
 
+// Mode is a command that selects a mode at the timestamp Start.
 type Mode struct {
 	Start   time.Duration
 	Command uint16
 }
 
+// IsEmpty reports whether d has neither spans nor modes.
 func (d Distant) IsEmpty() bool { return d.Spans == nil && d.Modes == nil }
 
 // FindMode returns the latest of Modes up to instant, or 0.

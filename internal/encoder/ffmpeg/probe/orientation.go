@@ -97,7 +97,8 @@ func scanPackets(
 // ListKeyframeTimes reads the whole source, and returns the timestamps of the keyframes.
 func (s Scanner) ListKeyframeTimes(ctx context.Context) (times []time.Duration, _ error) {
 	video := s.Description.Video
-	err := scanPackets(ctx, s.Runner, s.newStreamCommand(&video.Stream), video, func(_ []byte, instant time.Duration, isKeyframe bool) {
+	command := s.newStreamCommand(&video.Stream)
+	err := scanPackets(ctx, s.Runner, command, video, func(_ []byte, instant time.Duration, isKeyframe bool) {
 		if isKeyframe {
 			times = append(times, instant-video.DecoderDelay)
 		}

@@ -48,7 +48,8 @@ func (s *scanner) scanChunks() (err error) {
 
 func (c *chunkScan) visitChunk(payload source.Range, isConfiguration bool) error {
 	c.picture = container.Packet{
-		Sample: container.Sample{Offset: payload.Start, Size: payload.Length()}, StreamID: int64(c.video.Index), Headers: c.picture.Headers[:0],
+		Sample: container.Sample{Offset: payload.Start, Size: payload.Length()}, StreamID: int64(c.video.Index),
+		Headers: c.picture.Headers[:0],
 	}
 	// A parameter set can lie anywhere in a chunk, and clip wrapping puts all frames into one.
 	isClip := payload.Length() > container.MaxRangeBytes || payload.Length() > c.reader.Size()/2

@@ -35,10 +35,17 @@ type Content struct {
 	reportProgress func(offset int64) error
 
 	mutex sync.Mutex
-	// gaps holds the unreadable ranges, in ascending order. overwritten holds readable ranges without valid packets.
-	gaps, overwritten []sequential.Damage
+	// gaps holds the unreadable ranges, in ascending order.
+	gaps        []sequential.Damage
+	overwritten []Overwritten
 	// readEnd is the furthest offset that was read, and reportedEnd the last argument of reportProgress.
 	readEnd, reportedEnd int64
+}
+
+// Overwritten is a readable range without valid packets.
+type Overwritten struct {
+	source.Range
+	Cause string
 }
 
 // OpenContent returns a Content whose reads go through the cache.
@@ -182,8 +189,7 @@ func (c *Content) MarkOverwritten(damaged source.Range, cause string) {
 	case last >= 0 && damaged.Start >= c.overwritten[last].Start && damaged.Start <= c.overwritten[last].End+maxDamageDistance:
 		c.overwritten[last].End = max(c.overwritten[last].End, damaged.End)
 	default:
-		err := problem.Errorf(problem.SourceDamaged, "%s at offset %d", cause, damaged.Start)
-		c.overwritten = append(c.overwritten, sequential.Damage{Range: damaged, Err: err})
+		c.overwritten = append(c.overwritten, Overwritten{damaged, cause})
 	}
 }
 
@@ -208,9 +214,8 @@ func (c *Content) Finish() ([]sequential.Damage, error) {
 	return damage, err
 }
 
-// ListOverwritten returns the readable ranges in which a scan has found no valid packets.
-func (c *Content) ListOverwritten() []sequential.Damage {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.Clone(c.overwritten)
-}
+// ListOverwritten returns the arguments of MarkOverwritten, with neighbours merged. No scan may be in progress.
+func (c *Content) ListOverwritten() []Overwritten { return c.overwritten }
+
+// ClearOverwritten empties the result of ListOverwritten.
+func (c *Content) ClearOverwritten() { c.overwritten = nil }

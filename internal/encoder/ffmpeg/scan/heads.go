@@ -158,7 +158,8 @@ func (s *scanner) scanHeads(
 			// A record with damage has only keyframes that could not be read.
 			isDue := index == len(heads)-1 || len(log.GOPs) > headBatchSize || (head.unreadErr == nil) != (unreadErr == nil)
 			if head.IsKeyframe && isDue && !isEdited && instant > writer.start && instant < writer.passageEnd {
-				err = writer.writeRecord(instant, findings{GOPs: log.GOPs, IsLastPartial: true, ConfiguredSets: s.stream.ConfiguredSets}, unreadErr)
+				found := findings{GOPs: log.GOPs, IsLastPartial: true, ConfiguredSets: s.stream.ConfiguredSets}
+				err = writer.writeRecord(instant, found, unreadErr)
 				log.GOPs, unreadErr = log.GOPs[len(log.GOPs)-1:], nil
 			}
 			unreadErr = cmp.Or(unreadErr, head.unreadErr)

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"math"
 	"time"
@@ -22,12 +21,8 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-const (
-	// sourceStart is the start of a scan that omits nothing.
-	sourceStart = time.Duration(math.MinInt64 / 2)
-	// A bisection of an MPEG stream ends at minBisectionBytes, and at least mpegStartMargin before its target.
-	minBisectionBytes, mpegStartMargin = 1 << 20, 2 * time.Second
-)
+// sourceStart is the start of a scan that omits nothing.
+const sourceStart = time.Duration(math.MinInt64 / 2)
 
 // errScanEnded is the error with which a visitor ends a scan that has not failed.
 var errScanEnded = errors.New("the scan has reached the end of its range")
@@ -149,111 +144,6 @@ func (s *scanner) markMalformed(gap source.Range) {
 	s.content.MarkOverwritten(gap, "the container is malformed")
 }
 
-func (s *scanner) scanMatroska(start time.Duration) (err error) {
-	index := s.Data.Matroska
-	offset := index.FirstCluster
-	if start != sourceStart {
-		if offset, err = index.FindScanStart(s.reader, s.LoadPage, start); err != nil {
-			return err
-		}
-	}
-	return index.ScanBlocks(s.reader, offset, func(streamIndex int, sample container.Sample) error {
-		return s.visitSample(streamIndex, sample, index.Timescale, 1) // The flags of the block precede its payload.
-	}, s.markMalformed)
-}
-
-func (s *scanner) scanMP4(start time.Duration) error {
-	var streamIndexes []int
-	for _, stream := range append(s.Data.Description.ListMediaStreams(), s.Data.Description.Subtitles...) {
-		streamIndexes = append(streamIndexes, stream.Index)
-	}
-	// A pass must not jump to a track that is stored after the others. A scan of a range must reach all packets of that range.
-	mergesByOffset := s.content.pass != nil
-	return s.mp4Index.ScanSamples(s.LoadPage, streamIndexes, start, mergesByOffset, func(streamIndex int, sample container.Sample) error {
-		return s.visitSample(streamIndex, sample, s.mp4Index[streamIndex].Timescale, 0)
-	})
-}
-
-// visitSample passes on a packet of an indexed container, whose payload starts after framingBytes.
-func (s *scanner) visitSample(streamIndex int, sample container.Sample, timescale container.Timescale, framingBytes int64) (err error) {
-	s.current = packet{
-		Packet: container.Packet{Sample: sample, StreamID: int64(streamIndex), HasPTS: true, Headers: s.current.Headers[:0]},
-		Time:   timescale.ConvertToDuration(sample.PTS), IsVideo: s.video != nil && streamIndex == s.video.Index,
-	}
-	payload := source.Range{Start: sample.Offset + framingBytes, End: sample.Offset + sample.Size}
-	if size := s.reader.Size(); payload.End > size {
-		s.content.MarkOverwritten(source.Range{Start: size, End: payload.End}, "the source is truncated")
-		return nil
-	} else if s.current.IsVideo && !s.isOpaque {
-		if s.current.Headers, err = s.appendHeaders(s.current.Headers, s.reader, payload, sample.IsKeyframe, false); err != nil {
-			return err
-		}
-	}
-	return s.visitCurrent()
-}
-
-// appendHeaders appends container.Packet.Headers of the video packet at payload. It appends nothing for a zero-filled one.
-func (s *scanner) appendHeaders(
-	headers []byte, reader *container.Reader, payload source.Range, isKeyframe, endsAtSlice bool,
-) ([]byte, error) {
-	codec, size := s.video.Codec, int64(container.SliceHeadBytes)
-	hasNALUnits := container.HasNALUnits(codec)
-	if hasNALUnits && s.lengthSize == 0 || !hasNALUnits && isKeyframe {
-		size = container.PacketPrefixBytes
-	}
-	head, err := reader.ReadRange(payload.Start, min(size, payload.Length()))
-	if err == nil && s.lengthSize == 0 && container.IsZeroFilled(codec, head) { // Stuffing can precede a start code.
-		head, err = reader.ReadRange(payload.Start, min(container.MaxRangeBytes, payload.Length()))
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case container.IsZeroFilled(codec, head):
-		s.content.MarkOverwritten(payload, "a packet is zero-filled")
-		return headers, nil
-	case !hasNALUnits:
-		return append(headers, head...), nil
-	case s.lengthSize > 0:
-		return s.appendPrefixedUnits(headers, reader, payload, endsAtSlice)
-	}
-	for unit := range (container.PacketFormat{Codec: codec}).ListUnits(head) {
-		headers = container.AppendUnit(headers, codec, unit)
-	}
-	return headers, nil
-}
-
-// appendPrefixedUnits is appendHeaders for NAL units with length prefixes. It skips the bodies of slices.
-func (s *scanner) appendPrefixedUnits(headers []byte, reader *container.Reader, payload source.Range, endsAtSlice bool) ([]byte, error) {
-	const typeBytes = 3
-	lengthSize := int64(s.lengthSize)
-	for offset := payload.Start; offset+lengthSize+typeBytes <= payload.End; {
-		head, err := reader.ReadRange(offset, lengthSize+typeBytes)
-		if err != nil {
-			return nil, err
-		}
-		length := int64(container.ParseUint(head[:lengthSize]))
-		if offset += lengthSize; length == 0 {
-			break
-		} else if offset+length > payload.End {
-			if s.stream != nil && offset == payload.Start+lengthSize && !bytes.HasPrefix(head, []byte(inheritance.StartCode)) {
-				s.content.MarkOverwritten(payload, "a NAL unit exceeds its packet")
-			}
-			break
-		}
-		headerBytes := container.CountHeaderBytes(s.video.Codec, head[lengthSize:])
-		unit, err := reader.ReadRange(offset, min(length, int64(headerBytes)))
-		if offset += length; err != nil {
-			return nil, err
-		} else if len(unit) > 0 {
-			headers = container.AppendUnit(headers, s.video.Codec, unit)
-		}
-		if endsAtSlice && headerBytes == container.SliceHeadBytes {
-			break
-		}
-	}
-	return headers, nil
-}
-
 // visitPicture passes on a video packet of a container without an index.
 func (s *scanner) visitPicture(picture *container.Packet) error {
 	switch description := s.Data.Description; {
@@ -266,43 +156,4 @@ func (s *scanner) visitPicture(picture *container.Packet) error {
 	}
 	s.current = packet{Packet: *picture, Time: s.videoTime, IsVideo: true}
 	return s.visitCurrent()
-}
-
-func (s *scanner) scanMPEG(start time.Duration) error {
-	description, content := s.Data.Description, s.content.OpenView()
-	demuxer := mpeg.Demuxer{Description: description}
-	low, high := int64(0), content.Size()
-	for start != sourceStart && high-low > minBisectionBytes {
-		middle, earlyCount, lateCount := (low+high)/2, 0, 0
-		demuxer.Visit = func(found *container.Packet) error {
-			if found.StreamID != s.video.ID || !found.HasPTS {
-				return nil
-			} else if s.Data.ConvertTimestamp(description, found.Offset, found.PTS) < start-mpegStartMargin {
-				earlyCount++
-			} else {
-				lateCount++
-			}
-			if lateCount > 0 || earlyCount > 1 { // One timestamp can be a transmission error.
-				return errScanEnded
-			}
-			return nil
-		}
-		if err := ignoreEnd(demuxer.Scan(io.NewSectionReader(content, 0, high), middle)); err != nil {
-			return err
-		} else if earlyCount > 1 {
-			low = middle
-		} else {
-			high = middle
-		}
-	}
-	demuxer.Survey = s.survey
-	demuxer.VisitZeroRun = func(zeros source.Range) { s.content.MarkOverwritten(zeros, "a range is zero-filled") }
-	demuxer.Visit = func(found *container.Packet) error {
-		if len(found.Headers) > 0 {
-			return s.visitPicture(found)
-		}
-		s.current = packet{Packet: *found, Time: s.Data.ConvertTimestamp(description, found.Offset, found.PTS)}
-		return s.visitCurrent()
-	}
-	return demuxer.Scan(content, low)
 }

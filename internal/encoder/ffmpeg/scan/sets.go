@@ -44,7 +44,9 @@ func hasSets(packets []inheritance.Packet) bool {
 }
 
 // setInheritedSets describes the video of data by the changes among packets, and reports whether it had lacked one.
-func setInheritedSets(data *reader.TitleData, stream *inheritance.Stream, packets []inheritance.Packet) (hasChanged bool, _ error) {
+func setInheritedSets(
+	data *reader.TitleData, stream *inheritance.Stream, packets []inheritance.Packet,
+) (hasChanged bool, _ error) {
 	video, changes := data.Description.Video, stream.FindChanges(nil, packets)
 	switch {
 	case changes == nil:

@@ -85,7 +85,9 @@ func (v *sizeVisitor) addVP9Frame(data []byte) {
 		return
 	}
 	if width, height := int(reader.Read(16))+1, int(reader.Read(16))+1; width*height > v.largest.Width*v.largest.Height {
-		v.largest = media.FrameFormat{Width: width, Height: height, ColorSpace: "unknown", ColorPrimaries: "unknown", ColorTransfer: "unknown"}
+		v.largest = media.FrameFormat{
+			Width: width, Height: height, ColorSpace: "unknown", ColorPrimaries: "unknown", ColorTransfer: "unknown",
+		}
 	}
 }
 

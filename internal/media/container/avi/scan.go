@@ -15,7 +15,8 @@ const bitmapHeaderBytes = 40
 // ScanVideo calls visit with the payload of each chunk of the video stream with streamIndex, after its codec configuration.
 // After malformed bytes, it passes their range to visitGap, and resumes at the next chunk of that stream.
 func ScanVideo(
-	reader *container.Reader, streamIndex int, visit func(payload source.Range, isConfiguration bool) error, visitGap func(source.Range),
+	reader *container.Reader, streamIndex int, visit func(payload source.Range, isConfiguration bool) error,
+	visitGap func(source.Range),
 ) error {
 	idPrefix, formatCount := fmt.Sprintf("%02dd", streamIndex), 0
 	for offset := int64(0); offset+listHeaderBytes <= reader.Size(); {

@@ -3,7 +3,6 @@ package matroska
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,8 +28,9 @@ func (m *Metadata) BuildScanIndex(description *media.Description, pages *contain
 	for _, stream := range append(description.ListMediaStreams(), description.Subtitles...) {
 		if stream.Index < len(entries) {
 			index.Tracks[stream.Index] = Track{
-				Number: entries[stream.Index].getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entries[stream.Index])),
-				Subtitles: SubtitleTrack{AwaitsLongCues: slices.Contains(description.Subtitles, stream)},
+				Number:     entries[stream.Index].getInteger(idTrackNumber),
+				HeaderPage: pages.AddPages(buildFileHeader(scale, entries[stream.Index])),
+				Subtitles:  SubtitleTrack{AwaitsLongCues: slices.Contains(description.Subtitles, stream)},
 			}
 		}
 	}
@@ -74,7 +74,12 @@ func (i *Index) ScanBlocks(
 
 // AwaitsLongCues reports whether a search can miss a subtitle that a Survey would find.
 func (i *Index) AwaitsLongCues() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(i.Tracks)), func(track Track) bool { return track.Subtitles.AwaitsLongCues })
+	for _, track := range i.Tracks {
+		if track.Subtitles.AwaitsLongCues {
+			return true
+		}
+	}
+	return false
 }
 
 // Findings holds what the search of a job can miss, by stream index.
@@ -131,7 +136,8 @@ func (s *Survey) AddBlock(streamIndex int, sample container.Sample) {
 		audio := &s.audio[index]
 		latestTicks, oppositeTicks := &audio.otherTicks, audio.ownTicks
 		audio.ownOffset = cmp.Or(audio.ownOffset, sample.Offset)
-		if audio.hasLongGap = audio.hasLongGap || sample.Offset-audio.ownOffset >= container.SearchBytes; streamIndex == audio.streamIndex {
+		audio.hasLongGap = audio.hasLongGap || sample.Offset-audio.ownOffset >= container.SearchBytes
+		if streamIndex == audio.streamIndex {
 			latestTicks, oppositeTicks, audio.ownOffset = &audio.ownTicks, audio.otherTicks, sample.Offset
 		}
 		*latestTicks = max(*latestTicks, sample.PTS)
@@ -142,7 +148,7 @@ func (s *Survey) AddBlock(streamIndex int, sample container.Sample) {
 // TakeFindings returns the findings among the blocks since its last call. Unless the survey
 // has had all blocks of the source, they include those that the other blocks could confirm.
 func (s *Survey) TakeFindings(hasAllBlocks bool) (findings Findings) {
-	checkpoints := append(s.checkpoints, s.latest)
+	checkpoints := append(slices.Clip(s.checkpoints), s.latest)
 	for streamIndex, blocks := range s.subtitles {
 		for _, block := range blocks {
 			// A search backwards from the end of the block must reach it.
@@ -187,8 +193,8 @@ func (i *Index) Complete(
 	reader *container.Reader, loadPage container.PageLoader, description *media.Description, findings Findings,
 ) (err error) {
 	findings.DisplacedStreams = slices.DeleteFunc(findings.DisplacedStreams, func(streamIndex int) bool {
-		audio := description.Audio[slices.IndexFunc(description.Audio, func(audio *media.Audio) bool { return audio.Index == streamIndex })]
-		mayAssume, searchErr := i.MayAssumeGap(reader, loadPage, &audio.Stream)
+		ordinal := slices.IndexFunc(description.Audio, func(audio *media.Audio) bool { return audio.Index == streamIndex })
+		mayAssume, searchErr := i.MayAssumeGap(reader, loadPage, &description.Audio[ordinal].Stream)
 		err = cmp.Or(err, searchErr)
 		return !mayAssume && searchErr == nil
 	})

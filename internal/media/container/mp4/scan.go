@@ -62,7 +62,8 @@ func (i Index) ScanSamples(
 		return cmp.Compare(a.Timescale.ConvertToDuration(a.samples[0].PTS), b.Timescale.ConvertToDuration(b.samples[0].PTS))
 	}
 	for {
-		if cursors = slices.DeleteFunc(cursors, func(cursor *sampleCursor) bool { return len(cursor.samples) == 0 }); len(cursors) == 0 {
+		cursors = slices.DeleteFunc(cursors, func(cursor *sampleCursor) bool { return len(cursor.samples) == 0 })
+		if len(cursors) == 0 {
 			return nil
 		}
 		next := slices.MinFunc(cursors, compareCursors)

@@ -43,7 +43,8 @@ func (t *Tables) omitLaterPackets(source *io.SectionReader) *io.SectionReader {
 	}
 	fragments := t.fragments
 	first, _ := slices.BinarySearch(fragments.offsets, inspectedEnd+1)
-	if first == len(fragments.offsets) || len(fragments.data) > maxFragmentHeaderBytes || fragments.hasLeadingIndex || t.laterFiles != nil {
+	if first == len(fragments.offsets) || len(fragments.data) > maxFragmentHeaderBytes ||
+		fragments.hasLeadingIndex || t.laterFiles != nil {
 		return source
 	}
 	offset, headers := fragments.offsets[first], fragments.data[fragments.positions[first]:]

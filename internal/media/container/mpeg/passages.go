@@ -146,7 +146,9 @@ type passageSearch struct {
 // FindPassages splits a transport stream wherever the program that description plays moves a stream to another PID or
 // codec. It returns no passages for a regular source. Without a survey it samples the source, and also returns
 // the program of each passage, or of the source, unless that has no map: see WatchProgram.
-func FindPassages(source *io.SectionReader, description *media.Description, survey *Survey) ([]container.Passage, []Program, error) {
+func FindPassages(
+	source *io.SectionReader, description *media.Description, survey *Survey,
+) ([]container.Passage, []Program, error) {
 	if survey != nil && survey.passages != nil {
 		return container.SplitAt(survey.passages.offsets, source.Size()), nil, nil
 	}
