@@ -39,7 +39,7 @@ The earlier tests had exempted the originals of every title that got a new versi
 
 ## Results
 c36299b played parts of 172 generated titles with `--original-digest-only`: MP4, Matroska, MPEG-TS and WebM at eight frame rates, with and without subtitles,
-plain, as age files and in chunks, 22 of them around 80 MB, and 17 other formats. This release then opened the store with its defaults, two workers and four shared cores.
+plain, as age files and in chunks, 20 of them around 80 MB, and 17 other formats. This release then opened the store with its defaults, two workers and four shared cores.
 
 | | Result |
 |---|---|
