@@ -21,7 +21,7 @@ import (
 
 const comparisonFixturePath = "testdata/release-c36299b.tar.xz"
 
-var previousProgram = flag.String("previous-program", "", "playhead of 97a6821, which writes the first titles of the c36299b fixture")
+var previousProgram = flag.String("previous-program", "", "playhead of 97a6821, which starts the fixture of c36299b")
 
 const (
 	barsInput = "-f lavfi -i smptebars=s=64x48:d=8:r=%s -f lavfi -i sine=r=48000:d=8 -b:a 16k -g 50 "
@@ -92,12 +92,14 @@ func writeComparisonFixture(t *testing.T, program string) {
 		require.NoError(t, os.WriteFile(w.getPath("archive", name), []byte("1\n00:00:00,500 --> 00:00:07,500\n"+text+"\n"), 0o600))
 	}
 	w.runFFmpeg(w.getPath("archive", "codes.webm"), barsInput+"-c:v libvpx", "30000/1001")
-	w.runFFmpeg(w.getPath("archive", "embedded.mkv"), "-i %s "+barsInput+"-c:a aac -c:s copy", w.getPath("archive", "codes.en.srt"), "24")
+	w.runFFmpeg(w.getPath("archive", "embedded.mkv"), "-i %s "+barsInput+"-c:a aac -c:s copy",
+		w.getPath("archive", "codes.en.srt"), "24")
 	w.runFFmpeg(w.getPath("archive", "master.mkv"), "-f lavfi -i aevalsrc=0.5:c=7.1:d=4 -c:a pcm_s16le")
 	w.writeDisplacedAudio(w.getPath("archive", "displaced.mkv"))
 	// The upgraded cluster has the default settings. This one stops before it audits displaced.mkv.
-	w.playSegments(append([]string{"upgraded.mp4", "codes.webm", "embedded.mkv", "master.mkv"}, append(ordinaryTitles, "displaced.mkv")...),
-		[]string{"--original-digest-only", "--b-frames", "--audio-copy-max-bitrate=0"},
+	names := slices.Concat([]string{"upgraded.mp4", "codes.webm", "embedded.mkv", "master.mkv"},
+		ordinaryTitles, []string{"displaced.mkv"})
+	w.playSegments(names, []string{"--original-digest-only", "--b-frames", "--audio-copy-max-bitrate=0"},
 		map[string][]int{"upgraded.mp4": {2}, "displaced.mkv": {displacedIndex}})
 	w.writeArchive(comparisonFixturePath)
 }

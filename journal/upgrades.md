@@ -22,7 +22,8 @@ The same comparison decides whether a version survives its index pass.
 - **No job publishes under an outdated manifest.** A player can have its URLs from before the upgrade, so no gateway has demanded the probe. The job then runs it.
   Refusing the job would have needed the trigger in every path of the gateway.
 - **Viewers wait while there are workers.** The review's 2 s let the first viewers of a slow source play a wrong title. Without workers it is still 2 s.
-- **A difference that a lost chunk explains ends no version** of c36299b or later, since its stored segments can be the only copy of that chunk. A title of an earlier release
+- **A difference that a lost chunk explains ends no version** of c36299b or later, since its stored segments can be the only copy of that chunk. The cost is that its missing segments are refused meanwhile,
+  even those of intact chunks, and that an unfinished audit waits for the chunk. A title of an earlier release
   does get a new version then, which refuses those segments: the old ones can be silent.
 - **Unfinished audits become one index pass.** c36299b had five kinds. Porting each to the new scans would have needed a mode in which any finding supersedes.
   The pass reads more than an audit of keyframe heads, but only if the store has segments of a kind that depended on an audit, and no record of that audit.

@@ -7,11 +7,12 @@
 package storepb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1755,8 +1756,6 @@ type WatchResponse struct {
 	IsRolledBack bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The store's latest segment.Series.
 	Series uint32 `protobuf:"fixed32,6,opt,name=series,proto3" json:"series,omitempty"`
-	// The series that have ended.
-	EndedSeries []uint32 `protobuf:"fixed32,7,rep,packed,name=ended_series,json=endedSeries,proto3" json:"ended_series,omitempty"`
 	// The store's segment.Lineage.
 	Epochs        []uint32 `protobuf:"fixed32,8,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1833,13 +1832,6 @@ func (x *WatchResponse) GetSeries() uint32 {
 		return x.Series
 	}
 	return 0
-}
-
-func (x *WatchResponse) GetEndedSeries() []uint32 {
-	if x != nil {
-		return x.EndedSeries
-	}
-	return nil
 }
 
 func (x *WatchResponse) GetEpochs() []uint32 {
@@ -2058,16 +2050,15 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\x12@\n" +
 	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\x12\x16\n" +
 	"\x06series\x18\x04 \x01(\aR\x06series\x12\x16\n" +
-	"\x06epochs\x18\x05 \x03(\aR\x06epochs\"\xcd\x02\n" +
+	"\x06epochs\x18\x05 \x03(\aR\x06epochs\"\xb0\x02\n" +
 	"\rWatchResponse\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .playhead.store.v1.TitleSnapshotR\tsnapshots\x12#\n" +
 	"\rready_entries\x18\x02 \x03(\fR\freadyEntries\x12%\n" +
 	"\x0eretired_titles\x18\x03 \x03(\fR\rretiredTitles\x127\n" +
 	"\bposition\x18\x04 \x01(\v2\x1b.playhead.store.v1.PositionR\bposition\x12$\n" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x12\x16\n" +
-	"\x06series\x18\x06 \x01(\aR\x06series\x12!\n" +
-	"\fended_series\x18\a \x03(\aR\vendedSeries\x12\x16\n" +
-	"\x06epochs\x18\b \x03(\aR\x06epochs\"=\n" +
+	"\x06series\x18\x06 \x01(\aR\x06series\x12\x16\n" +
+	"\x06epochs\x18\b \x03(\aR\x06epochsJ\x04\b\a\x10\b\"=\n" +
 	"\rTitleSnapshot\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\fR\x05title\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges*\xd1\x01\n" +

@@ -132,7 +132,7 @@ func TestAcceptedLossEndsTheSeries(t *testing.T) {
 	startNodes(c.nodes...)
 	require.Equal(t, newSeries, c.readSeries())
 	_, events := c.startWatcher()
-	require.Contains(t, c.receiveEvent(events, model.EventSeries).EndedSeries, oldSeries)
+	require.Equal(t, newSeries, c.receiveEvent(events, model.EventSeries).Series)
 	for _, size := range sizes {
 		require.ErrorIs(t, publishInSeries(oldSeries, size), model.ErrSeriesEnded)
 		require.NoError(t, publishInSeries(newSeries, size))

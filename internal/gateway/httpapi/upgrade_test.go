@@ -100,6 +100,12 @@ func TestVersionWithAnUnfinishedAuditPlaysWhileItsIndexPassIsDemanded(t *testing
 		h.store.publishObject(film.Key(segment.TrackIndexRecord, 0), nil, false)
 		synctest.Wait()
 		require.Empty(h, h.schedulers.listDemands())
+
+		// The pass has published no manifest, because it lacked a chunk.
+		time.Sleep(15 * time.Minute)
+		require.Equal(h, http.StatusOK, h.sendGet(filmURL).Code)
+		synctest.Wait()
+		require.Equal(h, []demand.Window{newWindow(demand.Must, 1, 2)}, h.requireOneDemand().Windows)
 	})
 }
 

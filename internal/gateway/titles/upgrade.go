@@ -20,7 +20,7 @@ const (
 	// upgradeTimeout is the time for which a probe or an index pass is demanded. Both can read the whole source.
 	upgradeTimeout = time.Hour
 	// One that has failed is demanded again after its interval.
-	upgradeRetryInterval, indexRetryInterval = 15 * time.Second, 5 * time.Minute
+	upgradeRetryInterval, indexRetryInterval = 15 * time.Second, 15 * time.Minute
 	// upgradeLifetime is the idle time after which a title whose upgrade failed delays a viewer again.
 	upgradeLifetime = 2 * upgradeTimeout
 	maxUpgradeCount = 100_000
@@ -95,11 +95,14 @@ func startUpgradeWait(ctx context.Context, isObsolete bool, hasWorkers func() bo
 
 // DemandIndexPass has the source of title read, whose manifest has segment.Manifest.NeedsIndex. It does not block.
 func (r *Resolver) DemandIndexPass(title segment.TitleRef, upgrader Upgrader) {
-	key := title.Key(segment.TrackIndexRecord, 0)
-	r.upgrades.Compute(key, func(previous upgradeAttempt, _ bool) (upgradeAttempt, otter.ComputeOp) {
+	r.upgrades.Compute(title.Key(segment.TrackIndexRecord, 0), func(previous upgradeAttempt, _ bool) (upgradeAttempt, otter.ComputeOp) {
 		if !previous.isDue(indexRetryInterval) || title.Revision == "" {
 			return previous, otter.CancelOp
 		}
+		readiness := r.config.View.AcquireTitle(title.ID, title.TitleVersion)
+		defer readiness.Release()
+		// An earlier record is that of a pass that lacked a chunk.
+		key := title.Key(segment.TrackIndexRecord, readiness.ListReady(segment.TrackIndexRecord).FindMissing(0))
 		return r.startAttempt(key, demand.BuildIndexDemand(title, key.Index, demand.Must), upgrader), otter.WriteOp
 	})
 }

@@ -32,10 +32,9 @@ type Event struct {
 	Ready map[segment.Track]segment.IndexSet
 	// Entry is set for EventReady.
 	Entry Entry
-	// Series, EndedSeries and Lineage are set for EventSeries.
-	Series      segment.Series
-	EndedSeries []segment.Series
-	Lineage     segment.Lineage
+	// Series and Lineage are set for EventSeries.
+	Series  segment.Series
+	Lineage segment.Lineage
 }
 
 // MaxWatchTimeLag bounds how far a title's committed watch time is behind the time that a store node holds in memory.

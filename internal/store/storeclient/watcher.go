@@ -155,11 +155,7 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 	hasNewEpoch := !isBehind && lineage.GetLatest() != w.lineage.GetLatest()
 	if hasNewEpoch || !isBehind && series != w.series {
 		w.series, w.lineage = series, lineage
-		event := model.Event{Kind: model.EventSeries, Series: series, Lineage: lineage}
-		for _, ended := range response.EndedSeries {
-			event.EndedSeries = append(event.EndedSeries, segment.Series(ended))
-		}
-		w.onEvent(event)
+		w.onEvent(model.Event{Kind: model.EventSeries, Series: series, Lineage: lineage})
 	}
 	// A client can have read objects after position, so a new epoch is a reset even if position has survived.
 	if response.IsRolledBack || hasNewEpoch && w.position.AppliedIndex > 0 {

@@ -132,15 +132,16 @@ func (p *indexPass) storeProbe(ctx context.Context, name string) (encoder.Probe,
 func (p *indexPass) storeLaterProbe(ctx context.Context, name string) (encoder.Probe, error) {
 	e, task := p.executor, p.task
 	probe, err := e.reprobeTitle(ctx, task, name, segment.IndexedManifestIndex, p.newProbeFunc(ctx))
-	if errors.Is(err, errUnconfirmedOutput) {
-		return probe, nil // The record names the damage.
-	} else if p.result == nil || err != nil && !errors.Is(err, segment.ErrSuperseded) {
+	if p.result == nil || err != nil && !errors.Is(err, segment.ErrSuperseded) && !errors.Is(err, errUnconfirmedOutput) {
 		return probe, err
 	}
 	stored, storedErr := e.reloadManifest(ctx, task, name)
 	switch {
 	case storedErr != nil:
 		return probe, storedErr
+	case errors.Is(err, errUnconfirmedOutput):
+		probe.Manifest.Original = stored.Original // The record describes the stored version, and names the damage.
+		return probe, nil
 	case stored.Index != segment.IndexedManifestIndex && err == nil:
 		return probe, e.commitIndexedProbe(ctx, task, probe, segment.IndexedManifestIndex)
 	case stored.Index != segment.IndexedManifestIndex:

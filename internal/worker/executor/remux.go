@@ -70,7 +70,9 @@ func (e *Executor) Remux(
 	return response, err
 }
 
-func (e *Executor) buildCopiedSegment(ctx context.Context, task Task, job encoder.Job, shouldEncode bool) (built []byte, err error) {
+func (e *Executor) buildCopiedSegment(
+	ctx context.Context, task Task, job encoder.Job, shouldEncode bool,
+) (built []byte, err error) {
 	if task.isRebuild {
 		job.Scans = nil
 		return e.rebuildSegment(ctx, task, job)

@@ -222,9 +222,6 @@ func (s *stream) sendResponse(response *storepb.WatchResponse) error {
 	response.IsRolledBack = s.isRolledBack.Load()
 	isContinuous, state := s.isContinuous.Load(), s.hub.config.Index.GetState()
 	response.Series, response.Epochs = uint32(state.Series.Latest), storepb.EncodeLineage(state.Epochs.Lineage)
-	for _, series := range state.Series.Ended {
-		response.EndedSeries = append(response.EndedSeries, uint32(series))
-	}
 	if isContinuous {
 		position := state.GetHistory().GetPosition()
 		response.Position = &storepb.Position{AppliedIndex: position.AppliedIndex, SpanId: position.SpanID}
