@@ -196,7 +196,8 @@ func TestRestoreExcusesOnlyTheLossOfWhatFollowedItsBackup(t *testing.T) {
 	requireVerdict(t, "", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, gone),
 		moveToNewEpoch(newFetch(9, 9, 9, second)))
 	requireVerdict(t, "P5", restore, moveToNewEpoch(newFetch(9, 9, 9, gone)))
-	requireVerdict(t, "", restore, moveToNewEpoch(newFetch(9, 9, 9, first)), newRestore(2, 10, 11), moveToNewEpoch(newFetch(12, 12, 9, gone)))
+	requireVerdict(t, "", restore, moveToNewEpoch(newFetch(9, 9, 9, first)), newRestore(2, 10, 11),
+		moveToNewEpoch(newFetch(12, 12, 9, gone)))
 	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, first), newFetch(9, 9, 9, second))
 	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(7, 7, 9, second))
 	requireVerdict(t, "P3", restore, newFetch(3, 3, 9, first), newFetch(4, 4, 9, second))

@@ -41,7 +41,8 @@ func (s *server) describeOriginal(title segment.TitleRef, manifest *segment.Mani
 		return nil
 	}
 	original := &client.Original{
-		Track: s.describeTrack(title, manifest, track, ""), PlaylistURL: "/v1/titles/" + title.ID + "/" + string(playlist.SelectOriginal),
+		Track:       s.describeTrack(title, manifest, track, ""),
+		PlaylistURL: "/v1/titles/" + title.ID + "/" + string(playlist.SelectOriginal),
 		AudioTracks: s.describeTracks(title, manifest, segment.KindAudio),
 	}
 	for ordinal, encoded := range original.AudioTracks {

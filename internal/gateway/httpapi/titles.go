@@ -134,7 +134,9 @@ func (s *server) describeTracks(title segment.TitleRef, manifest *segment.Manife
 	return tracks
 }
 
-func (s *server) describeTrack(title segment.TitleRef, manifest *segment.Manifest, info *segment.TrackInfo, displayName string) client.Track {
+func (s *server) describeTrack(
+	title segment.TitleRef, manifest *segment.Manifest, info *segment.TrackInfo, displayName string,
+) client.Track {
 	directory := fmt.Sprintf("/v1/titles/%s/%s/%s/", title.ID, s.formatVersion(cmp.Or(info.Version, title.Version)), info.Track)
 	track := client.Track{
 		Name: info.Track.String(), SegmentCount: int(manifest.GetTimeline(info).CountSegments()),

@@ -138,7 +138,8 @@ func (r *Resolver) GetManifest(
 	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
 		key.Index--
 	}
-	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && manifest.Epochs.Last != r.config.View.GetLineage().GetLatest() {
+	epoch := r.config.View.GetLineage().GetLatest()
+	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && manifest.Epochs.Last != epoch {
 		r.manifests.Invalidate(key)
 	} else if isCached && title.IsReady(key.Track, key.Index) {
 		return manifest, nil

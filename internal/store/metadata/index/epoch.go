@@ -34,7 +34,8 @@ func (c StartEpoch) apply(tx *transaction) Result {
 	for state.Contains(epoch) {
 		epoch++
 	}
-	state.Lineage, state.AfterIndexes = append(slices.Clip(state.Lineage), epoch), append(slices.Clip(state.AfterIndexes), c.AfterIndex)
+	state.Lineage = append(slices.Clip(state.Lineage), epoch)
+	state.AfterIndexes = append(slices.Clip(state.AfterIndexes), c.AfterIndex)
 	state.RestoreIndex, state.IsDeclared = c.RestoreIndex, c.IsDeclared
 	tx.state.ColdTier.ForgetIndex = tx.state.AppliedIndex // The table of a pack that was prepared earlier has the former epochs.
 	tx.put([]byte{prefixEpochs}, state.AppendTo(nil))
@@ -48,7 +49,8 @@ func (c StartEpoch) appendTo(buffer []byte) []byte {
 
 func readStartEpoch(input *codec.Decoder) StartEpoch {
 	return StartEpoch{
-		RestoreIndex: input.ReadUvarint(), IsDeclared: input.ReadAtMost(1) == 1, Nonce: input.ReadUvarint(), AfterIndex: input.ReadUvarint(),
+		RestoreIndex: input.ReadUvarint(), IsDeclared: input.ReadAtMost(1) == 1, Nonce: input.ReadUvarint(),
+		AfterIndex: input.ReadUvarint(),
 	}
 }
 

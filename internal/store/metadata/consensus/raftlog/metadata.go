@@ -97,7 +97,8 @@ func encodeMetadata(metadata Metadata) (encoded []byte, err error) {
 
 func decodeMetadata(encoded []byte) (metadata Metadata, err error) {
 	// Format 2 ends before IsBlank, and the formats before 8 after it.
-	input := bytes.NewReader(slices.Concat(encoded, make([]byte, 1+binary.Size(metadata.Restore)+binary.Size(metadata.HistoryIndex))))
+	padding := make([]byte, 1+binary.Size(metadata.Restore)+binary.Size(metadata.HistoryIndex))
+	input := bytes.NewReader(slices.Concat(encoded, padding))
 	for _, field := range metadata.listFields() {
 		err = cmp.Or(err, binary.Read(input, binary.BigEndian, field))
 	}

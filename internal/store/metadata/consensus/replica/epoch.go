@@ -27,7 +27,8 @@ func (r *Replica) mergeRestore(restore raftlog.Restore) {
 	case restore.LastIndex > pending.LastIndex:
 		*pending = restore
 	case restore.LastIndex == pending.LastIndex:
-		pending.CommitIndex, pending.IsDeclared = min(pending.CommitIndex, restore.CommitIndex), pending.IsDeclared || restore.IsDeclared
+		pending.CommitIndex = min(pending.CommitIndex, restore.CommitIndex)
+		pending.IsDeclared = pending.IsDeclared || restore.IsDeclared
 	}
 }
 
@@ -111,7 +112,9 @@ func (v *voter) proposeEpoch() {
 
 func (r *Replica) addEpochFields(message *consensuspb.Message) {
 	if restore := r.writer.next.HardState.Restore; r.NeedsEpoch() {
-		message.Restore = &consensuspb.Restore{CommitIndex: restore.CommitIndex, LastIndex: restore.LastIndex, IsDeclared: restore.IsDeclared}
+		message.Restore = &consensuspb.Restore{
+			CommitIndex: restore.CommitIndex, LastIndex: restore.LastIndex, IsDeclared: restore.IsDeclared,
+		}
 	} else if r.state.Epochs.IsDeclared {
 		message.DeclaredEpoch = uint32(r.state.Epochs.GetLatest())
 	}
@@ -119,5 +122,7 @@ func (r *Replica) addEpochFields(message *consensuspb.Message) {
 
 func getRestore(message *consensuspb.Message) raftlog.Restore {
 	restore := message.GetRestore()
-	return raftlog.Restore{CommitIndex: restore.GetCommitIndex(), LastIndex: restore.GetLastIndex(), IsDeclared: restore.GetIsDeclared()}
+	return raftlog.Restore{
+		CommitIndex: restore.GetCommitIndex(), LastIndex: restore.GetLastIndex(), IsDeclared: restore.GetIsDeclared(),
+	}
 }

@@ -45,7 +45,8 @@ func (w *logWriter) needsWrite(durable raftlog.HardState) bool {
 	if !w.isCommitDue {
 		durable.Commit = w.next.HardState.Commit
 	}
-	return len(w.next.Entries) > 0 || w.next.CompactThrough.Index > 0 || w.next.History.AppliedIndex > 0 || w.next.HardState != durable
+	return len(w.next.Entries) > 0 || w.next.CompactThrough.Index > 0 || w.next.History.AppliedIndex > 0 ||
+		w.next.HardState != durable
 }
 
 // startWrite starts the next write. If nothing has to be written, it runs the

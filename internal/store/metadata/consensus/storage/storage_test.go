@@ -24,7 +24,9 @@ import (
 
 func openStorage(disk vfs.FS) (*storage.Storage, error) {
 	logger := slog.New(slog.DiscardHandler)
-	return storage.Open(storage.Config{ID: 1, FS: disk, GetFileID: getConstantFileID, Directory: "/data", Logger: logger, CanDiscardLog: true})
+	return storage.Open(storage.Config{
+		ID: 1, FS: disk, GetFileID: getConstantFileID, Directory: "/data", Logger: logger, CanDiscardLog: true,
+	})
 }
 
 func newCommit(logIndex uint64) index.Commit {
@@ -105,7 +107,9 @@ func TestOtherFormatIsRefused(t *testing.T) {
 
 func TestAbandonedDirectoryOpensOnlyWithoutItsMarker(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	config := storage.Config{ID: 1, FS: disk, GetFileID: getConstantFileID, Directory: "/data", Logger: slog.New(slog.DiscardHandler)}
+	config := storage.Config{
+		ID: 1, FS: disk, GetFileID: getConstantFileID, Directory: "/data", Logger: slog.New(slog.DiscardHandler),
+	}
 	opened, err := storage.Open(config)
 	require.NoError(t, err)
 	require.ErrorContains(t, opened.MarkAbandoned(), "delete /data/abandoned")
@@ -129,7 +133,9 @@ func TestOnlyNodeDetectsEveryFlippedBitThatDropsSyncedEntries(t *testing.T) {
 func checkFlippedBitsAfterCrash(t *testing.T, unsyncedDataPercent int) {
 	const entryCount = 20
 	disk := vfs.NewCrashableMem()
-	config := storage.Config{ID: 1, FS: disk, GetFileID: getConstantFileID, Directory: "/data", Logger: slog.New(slog.DiscardHandler), IsOnlyNode: true}
+	config := storage.Config{
+		ID: 1, FS: disk, GetFileID: getConstantFileID, Directory: "/data", Logger: slog.New(slog.DiscardHandler), IsOnlyNode: true,
+	}
 	opened, err := storage.Open(config)
 	require.NoError(t, err)
 	for offset := range uint64(entryCount) {
