@@ -30,7 +30,7 @@ and each job reads that much earlier. A seek that lands within this lookback del
 
 ## Results
 
-- The property test passes 60 seeds: every frame is shown within 0.11 s, or the length of its burst, and random parts equal a single run.
+- The property test passes 600 seeds: every frame is shown within 0.11 s, or the length of its burst, and random parts equal a single run.
 - Six recordings of Chromium's MediaRecorder (VP8, VP9, H.264; 15 to 40 fps; two with stalls of 200 ms) lose none of 2,488 frames.
   Their outputs have 15.17, 30 (from 24), 30.30, 30.31, 32 and 48 (from 40) fps.
 - With the job's check forced on, 160 seeds of the constant-rate differential test and all formats of `TestTiming` changed no grid and raised no alarm.
@@ -63,3 +63,4 @@ A job checks no divided rate, since its input omits frames. It also misses a dro
 - Packets are not frames. Invisible VP8 frames and H.264 fields are merged first. H.264 samples with only an SEI message still raise the rate.
 - Giving the source the new frame duration moved a frame of its original by 1.1 ms. A nominal rate within 10% now stays.
 - Without the last timestamps, a sampled film lost its last frame, and its complete probe had another duration.
+- An exact simulation is not enough. In 1 of 400 seeds a timestamp was within the rounding of the filters from a sampling time. A grid now needs a margin of 2 µs.

@@ -129,7 +129,7 @@ func TestInvisibleVP8FramesDoNotRaiseTheRate(t *testing.T) {
 	require.Equal(t, segment.FrameRate{Frames: 25, Seconds: 1}, probeTitle(t, data).Manifest.Tracks[0].FrameRate)
 }
 
-// addPulldownFlags turns MPEG-2 video into 29.97 fps, in which the frames from firstFilmFrame on last three and two fields in turn.
+// addPulldownFlags turns MPEG-2 video into 29.97 fps, whose frames from firstFilmFrame on last three and two fields in turn.
 func addPulldownFlags(stream []byte, firstFilmFrame int) []byte {
 	const sequenceCode, extensionCode, groupCode, pictureCode = 0xB3, 0xB5, 0xB8, 0
 	var groupStart, pictureCount, displayIndex int

@@ -37,9 +37,7 @@ func listTimingWarnings(description *media.Description) []string {
 			hasPause = hasPause || video.FrameTimes[index]-video.FrameTimes[index-1] > pauseFactor*video.SourceFrameDuration
 		}
 		if hasPause {
-			return []string{fmt.Sprintf("the container stores one timestamp for each packet, "+
-				"so further video frames in it follow at intervals of %s",
-				video.SourceFrameDuration.Round(time.Millisecond))}
+			return []string{"the container stores one timestamp for each packet, so further video frames in it follow at the nominal rate"}
 		}
 	}
 	return nil

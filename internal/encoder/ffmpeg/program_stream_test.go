@@ -52,6 +52,6 @@ func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{
-		"the container stores one timestamp for each packet, so further video frames in it follow at intervals of 40ms",
+		"the container stores one timestamp for each packet, so further video frames in it follow at the nominal rate",
 	}, title.Manifest.Warnings)
 }

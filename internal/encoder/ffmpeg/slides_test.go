@@ -117,8 +117,8 @@ func TestLastReorderedSlideKeepsAnIrregularTime(t *testing.T) {
 	for index, number := range decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2)) {
 		require.Equal(t, index/77, number, "frame %d", index)
 	}
-	require.Equal(t, []string{"the container does not store the times of the last 2 video frames, which follow at intervals of 3.08s"},
-		title.Manifest.Warnings)
+	const warning = "the container does not store the times of the last 2 video frames, which follow at intervals of 3.08s"
+	require.Equal(t, []string{warning}, title.Manifest.Warnings)
 }
 
 // Beside audio, the muxer stores the first three packets in consecutive chunks.

@@ -25,7 +25,9 @@ const (
 	maxJitterDelay, maxBurstDelay = 2, minFastFrameCountInSlowVideo
 	// samplingBias keeps sampling times off the millisecond grid of source timestamps.
 	samplingBias = 7 * time.Microsecond
-	maxRate      = 60
+	// roundingError bounds the error of a timestamp in the filters, which count microseconds.
+	roundingError = 2 * time.Microsecond
+	maxRate       = 60
 	// centralPhaseCount is the number of samplingPhases that tolerate more jitter than samples have shown.
 	centralPhaseCount = 3
 )
@@ -102,15 +104,19 @@ func markFastPassages(times []time.Duration, intervalCount int) (isFast []bool, 
 // assignFrames returns the output frame of the last source frame, and whether the grid of video shows all that are not droppable.
 func (t timeline) assignFrames(video *media.Video) (lastFrame int64, showsAll bool) {
 	rate, offset, lookback := convertToFloat(video.FrameRate), ComputeSamplingOffset(video), CountLookbackFrames(video)
+	findDueFrame := func(instant time.Duration) int64 { return int64(math.Floor((instant-offset).Seconds()*rate)) + 1 }
 	var lastPunctualFrame int64
 	lastFrame, showsAll = math.MinInt64, true
 	for index, instant := range t.times {
-		due := int64(math.Floor((instant-offset).Seconds()*rate)) + 1
+		due := findDueFrame(instant)
 		frame := min(max(lastFrame+1, due), due+video.MaxDelayFrameCount)
 		if frame == due {
 			lastPunctualFrame = frame
 		}
-		if frame == lastFrame && !t.isDroppable[index-1] || frame-lastPunctualFrame >= max(lookback, 1) {
+		// The previous frame is safe only if the rounding of the filters cannot put both into one output frame.
+		replacesPrevious := index > 0 && findDueFrame(instant-roundingError)+video.MaxDelayFrameCount <=
+			max(lastFrame, findDueFrame(t.times[index-1]+roundingError))
+		if replacesPrevious && !t.isDroppable[index-1] || frame-lastPunctualFrame >= max(lookback, 1) {
 			showsAll = false
 		}
 		lastFrame = frame

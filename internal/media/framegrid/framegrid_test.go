@@ -66,3 +66,10 @@ func TestOnlyPassagesBelow45FPSRaiseTheRate(t *testing.T) {
 		require.True(t, ShowsAllFrames(video, video.FrameTimes), name)
 	}
 }
+
+func TestTimestampWithinTheRoundingOfASamplingTimeCanBeDropped(t *testing.T) {
+	video := newVideo(segment.FrameRate{Frames: 25, Seconds: 1}, 1, nil)
+	samplingTime := ComputeSamplingOffset(video)
+	require.True(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + 3*time.Microsecond}))
+	require.False(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + time.Microsecond}))
+}

@@ -212,7 +212,7 @@ func (s Scanner) markUnorderedTimestamps() {
 	video.NeedsInferredDTS = s.Description.Format == media.FormatMatroska && video.ReorderDepth > 1
 }
 
-// visitUnorderedFrames decodes readIntervals, and calls visit for each frame whose PTS is lower, by fall, than that of the one before.
+// visitUnorderedFrames decodes readIntervals, and calls visit for each frame whose PTS is below the previous one, by fall.
 func (s Scanner) visitUnorderedFrames(
 	ctx context.Context, readIntervals string, visit func(frame scanRecord, index int, fall time.Duration),
 ) error {

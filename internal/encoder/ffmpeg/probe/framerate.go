@@ -81,8 +81,9 @@ func mayExceedFrameRate(report *streamReport, video *media.Video, format string)
 	}
 	// A DVD can change to pulldown after its first frames.
 	isNTSCDisc := format == media.FormatMatroska && video.Codec == "mpeg2video" && video.FrameRate.Seconds == 1001
-	return video.SourceFrameDuration.Seconds() > 1/framegrid.MinCinemaRate || slices.ContainsFunc(report.listIntervals(), isIrregular) ||
-		report.getDeclaredFrameCount() > int64(report.getDeclaredDuration()/video.SourceFrameDuration)+maxSurplusFrameCount || isNTSCDisc
+	return video.SourceFrameDuration.Seconds() > 1/framegrid.MinCinemaRate || isNTSCDisc ||
+		slices.ContainsFunc(report.listIntervals(), isIrregular) ||
+		report.getDeclaredFrameCount() > int64(report.getDeclaredDuration()/video.SourceFrameDuration)+maxSurplusFrameCount
 }
 
 // chooseStreamFrameRate is chooseFrameRate for a stream. ffprobe rounds a rate to a common one,
