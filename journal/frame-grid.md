@@ -63,4 +63,5 @@ A job checks no divided rate, since its input omits frames. It also misses a dro
 - Packets are not frames. Invisible VP8 frames and H.264 fields are merged first. H.264 samples with only an SEI message still raise the rate.
 - Giving the source the new frame duration moved a frame of its original by 1.1 ms. A nominal rate within 10% now stays.
 - Without the last timestamps, a sampled film lost its last frame, and its complete probe had another duration.
-- An exact simulation is not enough. In 1 of 400 seeds a timestamp was within the rounding of the filters from a sampling time. A grid now needs a margin of 2 µs.
+- Four of 600 seeds lost frames. I blamed the rounding of the filters, and added a margin of 2 µs, which stays but cured none. A burst had raised
+  two seconds of 40 fps above 45 fps. Most intervals of a fast passage must now be short.

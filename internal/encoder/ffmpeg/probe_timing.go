@@ -32,11 +32,11 @@ func listTimingWarnings(description *media.Description) []string {
 				video.ReorderDepth, cmp.Or(video.FlushedFrameDuration, video.SourceFrameDuration).Round(time.Millisecond))}
 		}
 	case media.FormatMPEGPS:
-		hasPause := video.UntimedFrameCount > 0 && description.DeclaredDuration > video.End-video.Start+time.Second
-		for index := 1; index < len(video.FrameTimes) && !video.HasSampledTimes; index++ {
+		hasPause := false
+		for index := 1; index < len(video.FrameTimes) && !video.HasSampledTimes && video.UntimedFrameCount == 0; index++ {
 			hasPause = hasPause || video.FrameTimes[index]-video.FrameTimes[index-1] > pauseFactor*video.SourceFrameDuration
 		}
-		if hasPause {
+		if hasPause || video.UntimedFrameCount > 0 && description.FindEnd() > video.End+time.Second {
 			return []string{"the container stores one timestamp for each packet, so further video frames in it follow at the nominal rate"}
 		}
 	}

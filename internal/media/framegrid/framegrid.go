@@ -19,6 +19,8 @@ const (
 	MinCinemaRate = 23.9
 	// minDividedRate is the rate from which a passage can lose frames.
 	minDividedRate = 45
+	// maxFastInterval lies between the frame durations of that rate and of 44 fps.
+	maxFastInterval = 22500 * time.Microsecond
 	// Such a passage has at least this many frames. In a slower video the count is higher, so that a burst is not one.
 	minFastFrameCount, minFastFrameCountInSlowVideo = 16, 90
 	// maxJitterDelay and maxBurstDelay are the values of media.Video.MaxDelayFrameCount.
@@ -82,19 +84,27 @@ func newTimeline(times []time.Duration) timeline {
 		return timeline{times, isDroppable}
 	}
 	for index := range len(times) - 1 {
-		isDroppable[index] = isDroppable[index] || times[index+1]-times[index] < time.Second/minDividedRate
+		isDroppable[index] = isDroppable[index] || times[index+1]-times[index] <= maxFastInterval
 	}
 	return timeline{times, isDroppable}
 }
 
 // markFastPassages reports for each of times whether it lies in a sequence of intervalCount intervals at minDividedRate or more.
+// Most of its intervals must be that short, so a burst does not suffice.
 func markFastPassages(times []time.Duration, intervalCount int) (isFast []bool, fastCount int) {
 	isFast, intervalCount = make([]bool, len(times)), min(intervalCount, len(times)-1)
 	maxDuration := time.Duration(intervalCount)*time.Second/minDividedRate + media.TimestampPrecision
-	for start, end := 0, 0; intervalCount > 0 && start+intervalCount < len(times); start++ {
-		if times[start+intervalCount]-times[start] <= maxDuration {
-			for end = max(end, start); end <= start+intervalCount; end++ {
-				isFast[end], fastCount = true, fastCount+1
+	shortCounts := make([]int, len(times)) // The number of short intervals up to each time.
+	for index := 1; index < len(times); index++ {
+		if shortCounts[index] = shortCounts[index-1]; times[index]-times[index-1] <= maxFastInterval {
+			shortCounts[index]++
+		}
+	}
+	for start, next := 0, 0; intervalCount > 0 && start+intervalCount < len(times); start++ {
+		if end := start + intervalCount; times[end]-times[start] <= maxDuration &&
+			2*(shortCounts[end]-shortCounts[start]) >= intervalCount {
+			for next = max(next, start); next <= end; next++ {
+				isFast[next], fastCount = true, fastCount+1
 			}
 		}
 	}

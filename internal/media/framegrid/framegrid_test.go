@@ -70,6 +70,17 @@ func TestOnlyPassagesBelow45FPSRaiseTheRate(t *testing.T) {
 func TestTimestampWithinTheRoundingOfASamplingTimeCanBeDropped(t *testing.T) {
 	video := newVideo(segment.FrameRate{Frames: 25, Seconds: 1}, 1, nil)
 	samplingTime := ComputeSamplingOffset(video)
-	require.True(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + 3*time.Microsecond}))
-	require.False(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + time.Microsecond}))
+	require.True(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + 3*time.Microsecond, time.Second}))
+	require.False(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + time.Microsecond, time.Second}))
+}
+
+func TestBurstAt40FPSIsNoFastPassage(t *testing.T) {
+	times := listTimes(40)
+	for index := 100; index < 112; index++ {
+		times[index] = times[112] - time.Duration(112-index)*time.Millisecond
+	}
+	video := newVideo(segment.FrameRate{Frames: 40, Seconds: 1}, 1, times)
+	require.False(t, ShowsAllFrames(video, times))
+	Fit(video, 0, false)
+	require.EqualValues(t, maxBurstDelay, video.MaxDelayFrameCount)
 }
