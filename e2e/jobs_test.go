@@ -46,6 +46,7 @@ func listStatuses(results map[string]client.JobResult) map[string]string {
 func TestJobsContinuePastDamagedTitlesAndListThem(t *testing.T) {
 	t.Parallel()
 	archive := writeSampleArchive(t)
+	require.NoError(t, os.MkdirAll(archive.getPath("term/disk"), 0o700))
 	runProgram(t, playheadPath, "seal", "--identity", archive.identityFile, "--chunk-size", "256KiB",
 		archive.getPath("clear.mp4"), archive.getPath("term/gap.playhead"))
 	chunks, err := filepath.Glob(archive.getPath("term/gap/*"))
@@ -53,7 +54,6 @@ func TestJobsContinuePastDamagedTitlesAndListThem(t *testing.T) {
 	lostChunk, hiddenChunk := chunks[len(chunks)/2], filepath.Join(t.TempDir(), "chunk")
 	require.NoError(t, os.Rename(lostChunk, hiddenChunk))
 	require.NoError(t, os.WriteFile(archive.getPath("term/notes.mp4"), []byte("not video"), 0o600))
-	require.NoError(t, os.Mkdir(archive.getPath("term/disk"), 0o700))
 	cluster := startCluster(t, append(archive.getUpArguments(), "--workers=2")...)
 	location, gateway := "--data-dir="+cluster.DataDirectory, &client.Client{BaseURL: cluster.Gateways[0]}
 

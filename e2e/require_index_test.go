@@ -44,7 +44,7 @@ func TestSeeksInIndexedTitlesDependOnNoUnreadBytes(t *testing.T) {
 	runProgram(t, playheadPath, "keygen", archive.identityFile)
 	writeOpenGOPsWithOneHalfTurn(t, archive.getPath("turned.ts"))
 	splice := mediatest.Splice{
-		Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: 60, Start: 30, End: 60, FillerBytes: 70 << 20, HasEarlySets: true,
+		Codec: "h264", OtherParameters: "cqm=jvt", GOPCount: 120, Start: 80, End: 120, FillerBytes: 70 << 20, HasEarlySets: true,
 	}
 	spliced := splice.Generate(t, "spliced.mp4")
 	require.NoError(t, os.WriteFile(archive.getPath("spliced.mp4"), spliced, 0o600))

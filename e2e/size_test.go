@@ -21,6 +21,8 @@ func TestSizeReportsOriginalsReasonsAndBothModes(t *testing.T) {
 	require.Regexp(t, `3 of 3 titles, of which 1 failed\nWith an original +1 \(50%\)`, output)
 	require.Regexp(t, `1 \(50%\) +the codec is mpeg4`, output)
 	require.Regexp(t, `digest-only +[1-9]\d+ +[1-9]\d+\.\d +[1-9]`, output)
+	require.Regexp(t, `onboard +0 .*\nindex +2,000 +[\d.]+ +[1-9][\d,]{4,}\n`,
+		runProgram(t, playheadPath, "size", source, "--viewers", "1", "--title-count", "3000"))
 
 	require.Regexp(t, `stored +\d+ +0\.0 .* [TP]B\ndigest-only +\d+ +0\.0 .* [GT]B\n`,
 		runProgram(t, playheadPath, "size", source, "--viewers", "50000", "--original-share", "1"))

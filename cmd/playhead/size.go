@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -23,22 +25,24 @@ type sizeOptions struct {
 	scenario                 sizing.Scenario
 	rendition                string
 	originalMaxBitsPerSecond uint32
+	titleCount, slotCount    uint32
 	isJSON                   bool
 }
 
 type sizeResult struct {
-	Sample     *sizing.Sample    `json:"sample"`
-	Scenario   sizing.Scenario   `json:"scenario"`
-	Stored     sizing.Prediction `json:"stored"`
-	DigestOnly sizing.Prediction `json:"digest_only"`
+	Sample      *sizing.Sample     `json:"sample"`
+	Scenario    sizing.Scenario    `json:"scenario"`
+	Stored      sizing.Prediction  `json:"stored"`
+	DigestOnly  sizing.Prediction  `json:"digest_only"`
+	Preparation sizing.Preparation `json:"preparation"`
 }
 
 func newSizeCommand() *cobra.Command {
 	var options sizeOptions
 	command := &cobra.Command{
 		Use:   "size SOURCE --viewers COUNT",
-		Short: "Predict the workers, source bandwidth and disk that an audience needs",
-		Long: `List SOURCE, probe a sample of its titles, and time remuxes and encodes of them.
+		Short: "Predict the workers, source bandwidth and disk that an audience needs, and the time to index",
+		Long: `List SOURCE, probe a sample of its titles, and time index passes, remuxes and encodes.
 Run it on a machine like the workers. It needs no cluster, and writes nothing.
 Viewers are assumed to seek every minute and to change titles every two.`,
 		Example: "  playhead size s3://archive --identity archive.key --viewers 50000",
@@ -62,6 +66,8 @@ Viewers are assumed to seek every minute and to change titles every two.`,
 	flags.StringArrayVar(&config.Archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Uint32Var(&options.originalMaxBitsPerSecond, "original-max-bitrate", remux.DefaultMaxBitsPerSecond,
 		"the workers' value of this flag")
+	flags.Uint32Var(&options.titleCount, "title-count", 0, "titles to prepare, if SOURCE has only some yet (default: those listed)")
+	flags.Uint32Var(&options.slotCount, "idle-slots", 0, "worker slots that index and warm (default: the predicted worker cores)")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("viewers"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "identity"))
@@ -112,10 +118,13 @@ func (o *sizeOptions) printPrediction(command *cobra.Command) error {
 	} else if scenario.OriginalShare > 0 && sample.OriginalCount == 0 {
 		return fmt.Errorf("--original-share is %v, but no sampled title has an original", scenario.OriginalShare)
 	}
-	return printDocument(command.OutOrStdout(), sizeResult{
+	result := sizeResult{
 		Sample: sample, Scenario: scenario,
 		Stored: sample.PredictResources(scenario, false), DigestOnly: sample.PredictResources(scenario, true),
-	}, o.isJSON, describeSize)
+	}
+	result.Preparation = sample.PredictPreparation(
+		cmp.Or(int(o.titleCount), sample.TitleCount), cmp.Or(int(o.slotCount), result.DigestOnly.WorkerCores))
+	return printDocument(command.OutOrStdout(), result, o.isJSON, describeSize)
 }
 
 func describeSize(text *report, result sizeResult) {
@@ -126,6 +135,7 @@ func describeSize(text *report, result sizeResult) {
 	text.addRow("Sampled", fmt.Sprintf("%d of %s titles, of which %d failed",
 		sample.PlayableCount+sample.FailedCount, humanize.Comma(int64(sample.TitleCount)), sample.FailedCount))
 	text.addRow("With an original", formatCount(sample.OriginalCount))
+	text.addRow("Slow", formatCount(sample.SlowCount))
 	text.addRow("Audience", fmt.Sprintf("%s viewers, %.4g%% on originals, %.4g%% hits",
 		humanize.Comma(int64(scenario.ViewerCount)), 100*scenario.OriginalShare, 100*scenario.HitRatio))
 	if len(counts) > 0 {
@@ -136,12 +146,24 @@ func describeSize(text *report, result sizeResult) {
 	}) {
 		text.addRow(formatCount(counts[reason]), reason)
 	}
-	text.startTable("ORIGINALS", "WORKER CORES", "ENCODING", "REMUXING", "SOURCE READS",
+	text.startTable("ORIGINALS", "WORKER CORES", "ENCODING", "REMUXING", "SOURCE READS", "REQUESTS",
 		fmt.Sprintf("DISK A DAY, %d NODES", scenario.StoreNodeCount))
 	addMode := func(name string, needs sizing.Prediction) {
 		text.addRow(name, needs.WorkerCores, fmt.Sprintf("%.1f", needs.EncodeCores), fmt.Sprintf("%.1f", needs.OriginalCores),
-			humanize.Bytes(uint64(needs.SourceBytesPerSecond))+"/s", humanize.Bytes(uint64(needs.DiskBytesPerDay)))
+			humanize.Bytes(uint64(needs.SourceBytesPerSecond))+"/s", formatEstimate(needs.SourceRequestsPerSecond)+"/s",
+			humanize.Bytes(uint64(needs.DiskBytesPerDay)))
 	}
 	addMode("stored", result.Stored)
 	addMode("digest-only", result.DigestOnly)
+	steps := result.Preparation
+	text.startTable("STEP", "TITLES", fmt.Sprintf("HOURS, %d SLOTS", steps.SlotCount), "SOURCE REQUESTS")
+	addStep := func(name string, step sizing.Step) {
+		text.addRow(name, formatEstimate(step.TitleCount), fmt.Sprintf("%.2f", step.Seconds/time.Hour.Seconds()),
+			formatEstimate(step.SourceRequestCount))
+	}
+	addStep("onboard", steps.Onboard)
+	addStep("index", steps.Index)
+	addStep("warm --slow", steps.WarmSlow)
 }
+
+func formatEstimate(count float64) string { return humanize.Comma(int64(math.Round(count))) }

@@ -22,8 +22,22 @@ const measuredEncodeDuration = 12 * time.Second
 
 // usage holds the resources that a piece of work took. The work suffices for mediaSeconds of playback.
 type usage struct {
-	mediaSeconds, cpuSeconds, sourceBytes float64
-	objectSizes                           []int
+	mediaSeconds, cpuSeconds, elapsedSeconds float64
+	sourceBytes, sourceRequestCount          float64
+	objectSizes                              []int
+	// latency is the time of one request to the source.
+	latency time.Duration
+	// startedAt and store are set while the work runs.
+	startedAt time.Time
+	store     *objectstore.CountingStore
+}
+
+// sampleCounters returns u with the elapsed time and the reads so far.
+func (u *usage) sampleCounters() usage {
+	sampled := *u
+	sampled.elapsedSeconds = time.Since(u.startedAt).Seconds()
+	sampled.sourceBytes, sampled.sourceRequestCount = float64(u.store.ReadBytes.Load()), float64(u.store.ReadCount.Load())
+	return sampled
 }
 
 // titleCost holds the usage of a title's probe, and of the segments of one play.
@@ -65,8 +79,8 @@ func (t *probedTitle) measureUsage(
 	if err != nil {
 		return used, err
 	}
-	counted := &objectstore.CountingStore{Store: store}
-	catalog, err := archive.New(counted, t.config.Archive)
+	used.store = &objectstore.CountingStore{Store: store}
+	catalog, err := archive.New(used.store, t.config.Archive)
 	if err != nil {
 		return used, err
 	}
@@ -75,13 +89,18 @@ func (t *probedTitle) measureUsage(
 		return used, err
 	}
 	defer file.Close()
+	used.startedAt = time.Now()
+	_, _ = store.Stat(ctx, t.name) // Only its duration matters.
+	used.latency = time.Since(used.startedAt)
 	tool, err := ffmpeg.New(t.config.Encoder)
 	if err != nil {
 		return used, err
 	}
 	startCPUTime := readCPUTime()
+	used.startedAt = time.Now()
 	err = cmp.Or(work(tool, file, &used), tool.Close())
-	used.cpuSeconds, used.sourceBytes = (readCPUTime() - startCPUTime).Seconds(), float64(counted.ReadBytes.Load())
+	used = used.sampleCounters()
+	used.cpuSeconds = (readCPUTime() - startCPUTime).Seconds()
 	return used, err
 }
 
@@ -162,15 +181,21 @@ func (t *probedTitle) measureRemux(ctx context.Context) (cost titleCost, err err
 	return cost, err
 }
 
-// measureEncode takes the source bytes from a read of a whole play, because a chunk can outlast the measured encode.
 func (t *probedTitle) measureEncode(ctx context.Context) (titleCost, error) {
 	manifest, rendition := t.probe.Manifest, t.config.Rendition
 	for rendition > segment.Track360p && manifest.FindTrack(rendition) == nil {
 		rendition--
 	}
-	used, err := t.measureSegments(ctx, measuredEncodeDuration, rendition, segment.NewTrack(segment.KindAudio, 0))
+	used, err := t.measureTracks(ctx, rendition, segment.NewTrack(segment.KindAudio, 0))
+	return titleCost{probe: t.probeUsage, segments: used}, err
+}
+
+// measureTracks takes the reads from a whole play, because a chunk can outlast the measured encode.
+func (t *probedTitle) measureTracks(ctx context.Context, tracks ...segment.Track) (usage, error) {
+	manifest := t.probe.Manifest
+	used, err := t.measureSegments(ctx, measuredEncodeDuration, tracks...)
 	if err != nil {
-		return titleCost{}, err
+		return used, err
 	}
 	playSeconds := min(seekInterval, manifest.Duration).Seconds()
 	read, err := t.measureUsage(ctx, func(_ *ffmpeg.Encoder, file source.File, _ *usage) error {
@@ -179,5 +204,6 @@ func (t *probedTitle) measureEncode(ctx context.Context) (titleCost, error) {
 		return err
 	})
 	used.sourceBytes = read.sourceBytes * used.mediaSeconds / playSeconds
-	return titleCost{probe: t.probeUsage, segments: used}, err
+	used.sourceRequestCount = read.sourceRequestCount * used.mediaSeconds / playSeconds
+	return used, err
 }

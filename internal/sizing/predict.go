@@ -42,10 +42,11 @@ type Scenario struct {
 // Prediction holds the resources that a Scenario needs in one storage mode.
 type Prediction struct {
 	// WorkerCores keeps the sum of EncodeCores and OriginalCores at 90% load.
-	WorkerCores          int     `json:"worker_cores"`
-	EncodeCores          float64 `json:"encode_cores"`
-	OriginalCores        float64 `json:"original_cores"`
-	SourceBytesPerSecond float64 `json:"source_bytes_per_s"`
+	WorkerCores             int     `json:"worker_cores"`
+	EncodeCores             float64 `json:"encode_cores"`
+	OriginalCores           float64 `json:"original_cores"`
+	SourceBytesPerSecond    float64 `json:"source_bytes_per_s"`
+	SourceRequestsPerSecond float64 `json:"source_requests_per_s"`
 	// DiskBytesPerDay is the sum over all store nodes.
 	DiskBytesPerDay float64 `json:"disk_bytes_per_day"`
 }
@@ -56,6 +57,7 @@ func (s *Sample) PredictResources(scenario Scenario, storesOnlyDigests bool) (re
 	addUsage := func(used usage, mediaRate float64) float64 {
 		frequency := mediaRate / used.mediaSeconds
 		result.SourceBytesPerSecond += frequency * used.sourceBytes
+		result.SourceRequestsPerSecond += frequency * used.sourceRequestCount
 		for _, size := range used.objectSizes {
 			result.DiskBytesPerDay += frequency * secondsPerDay * computeDiskBytes(size, scenario.StoreNodeCount)
 		}
@@ -66,6 +68,7 @@ func (s *Sample) PredictResources(scenario Scenario, storesOnlyDigests bool) (re
 		coldViewers := float64(scenario.ViewerCount) * (1 - scenario.OriginalShare) * missRatio / float64(len(s.encodeCosts))
 		cost.segments.cpuSeconds *= encodeOverheadFactor
 		cost.segments.sourceBytes *= repeatedReadFactor
+		cost.segments.sourceRequestCount *= repeatedReadFactor
 		result.EncodeCores += addUsage(cost.probe, coldViewers) + addUsage(cost.segments, coldViewers/playedEncodeRatio)
 	}
 	for _, cost := range s.originalCosts {

@@ -37,3 +37,15 @@ func TestEncodesAreStoredInBothModes(t *testing.T) {
 	require.InEpsilon(t, 50e6/playedEncodeRatio*1.8*86400, prediction.DiskBytesPerDay, 1e-3)
 	require.Equal(t, prediction, sample.PredictResources(scenario, false))
 }
+
+func TestPreparationScalesTheMeasuredTitlesToTheArchive(t *testing.T) {
+	sample := Sample{PlayableCount: 10, SlowCount: 4}
+	for range 10 {
+		sample.indexing.addTitle(usage{elapsedSeconds: 30, sourceRequestCount: 2500}, 1)
+	}
+	sample.warming.addTitle(usage{elapsedSeconds: 40, sourceRequestCount: 2}, 100)
+	steps := sample.PredictPreparation(1000, 200)
+	require.Equal(t, Step{TitleCount: 1000, Seconds: 150, SourceRequestCount: 2_500_000}, steps.Index)
+	require.Equal(t, Step{TitleCount: 400, Seconds: 8000, SourceRequestCount: 80_000}, steps.WarmSlow)
+	require.InDelta(t, 30, sample.PredictPreparation(10, 200).Index.Seconds, 1e-9, "a pass uses one slot")
+}

@@ -46,10 +46,13 @@ type Sample struct {
 	PlayableCount int `json:"playable_count"`
 	FailedCount   int `json:"failed_count"`
 	OriginalCount int `json:"original_count"`
+	// SlowCount counts the titles of segment.IndexRecord.IsSlow.
+	SlowCount int `json:"slow_count"`
 	// CountsByRefusal counts the playable titles without an original.
 	CountsByRefusal map[string]int `json:"refusal_counts"`
 
-	originalCosts, encodeCosts []titleCost
+	originalCosts, encodeCosts    []titleCost
+	onboarding, indexing, warming Step
 }
 
 // MeasureSample lists the source and measures one title at a time. Nothing else in the process may use CPU meanwhile.
@@ -92,6 +95,9 @@ func MeasureSample(ctx context.Context, config Config) (*Sample, error) {
 
 func (s *Sample) addTitle(ctx context.Context, config Config, name string) (hasOriginal bool, _ error) {
 	title, err := probeTitle(ctx, config, name)
+	if err == nil {
+		err = s.addPreparation(ctx, title)
+	}
 	if err != nil {
 		return false, err
 	}

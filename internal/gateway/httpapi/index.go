@@ -10,7 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// resolvePlayableVersion is resolveCurrentVersion. With RequiresIndex, it returns only a version that has an index record.
+// resolvePlayableVersion is resolveCurrentVersion. With RequiresIndex, it returns only a version that an index pass has read.
 func (s *server) resolvePlayableVersion(c *call) (segment.TitleRef, titles.Manifest, error) {
 	if !s.RequiresIndex {
 		return s.resolveCurrentVersion(c)
@@ -20,7 +20,7 @@ func (s *server) resolvePlayableVersion(c *call) (segment.TitleRef, titles.Manif
 		if err != nil {
 			return title, manifest, err
 		}
-		if hasRecord, err := s.Preparer.HasIndexRecord(c.getContext(), title.ID, title.TitleVersion); hasRecord || err != nil {
+		if isComplete, err := s.Preparer.HasCompleteProbe(c.getContext(), title.ID, title.TitleVersion); isComplete || err != nil {
 			return title, manifest, err
 		}
 		if err := s.waitForIndex(c, title); err != nil && problem.GetCode(err) != problem.VersionGone {
@@ -30,12 +30,12 @@ func (s *server) resolvePlayableVersion(c *call) (segment.TitleRef, titles.Manif
 	return segment.TitleRef{}, titles.Manifest{}, context.Cause(c.getContext())
 }
 
-// requireIndex holds a request for an object of the call's version, with RequiresIndex, until its title has an index record.
+// requireIndex holds a request for an object of the call's version, with RequiresIndex, until a pass has read its title.
 func (s *server) requireIndex(c *call) error {
 	if !s.RequiresIndex {
 		return nil
 	}
-	if hasRecord, err := s.Preparer.HasIndexRecord(c.getContext(), c.titleID, c.version); hasRecord || err != nil {
+	if isComplete, err := s.Preparer.HasCompleteProbe(c.getContext(), c.titleID, c.version); isComplete || err != nil {
 		return err
 	}
 	// The call's version can be one that supplies subtitles to the current one.

@@ -69,21 +69,28 @@ func (t *task) indexTitle(ctx context.Context, readiness *storeview.Title) (clie
 	return result, nil
 }
 
-// HasIndexRecord reports whether an index pass of a version of title id has ended.
-func (p *Preparer) HasIndexRecord(ctx context.Context, id string, version segment.TitleVersion) (bool, error) {
+// HasCompleteProbe reports whether an index pass has read a version of title id. Its manifest precedes its record by seconds.
+func (p *Preparer) HasCompleteProbe(ctx context.Context, id string, version segment.TitleVersion) (bool, error) {
 	readiness := p.View.AcquireTitle(id, version)
 	defer readiness.Release()
 	err := readiness.WaitUntilSynchronized(ctx)
-	return readiness.IsReady(segment.TrackIndexRecord, 0), err
+	return countRecords(readiness) > 0 || readiness.IsReady(segment.TrackManifest, segment.IndexedManifestIndex), err
 }
 
 // WaitForIndex has title, which is current, indexed ahead of all jobs. It fails with problem.VersionGone if that supersedes it.
 func (p *Preparer) WaitForIndex(ctx context.Context, title segment.TitleRef) error {
-	select {
-	case result := <-p.requiredPasses.DoChan(title.TitleVersion.String(), func() (any, error) { return nil, p.runRequiredPass(title) }):
-		return result.Err
-	case <-ctx.Done():
-		return problem.Errorf(problem.Busy, "title %q is being indexed before its first play: %w", title.ID, context.Cause(ctx))
+	results := p.requiredPasses.DoChan(title.TitleVersion.String(), func() (any, error) { return nil, p.runRequiredPass(title) })
+	for {
+		select {
+		case result := <-results:
+			return result.Err
+		case <-time.After(readinessPollInterval):
+			if isComplete, _ := p.HasCompleteProbe(ctx, title.ID, title.TitleVersion); isComplete {
+				return nil
+			}
+		case <-ctx.Done():
+			return problem.Errorf(problem.Busy, "title %q is being indexed before its first play: %w", title.ID, context.Cause(ctx))
+		}
 	}
 }
 

@@ -7,14 +7,15 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-// CountingStore counts the bytes that are read from a Store.
+// CountingStore counts the bytes that are read from a Store, and the requests for them.
 type CountingStore struct {
 	Store
-	ReadBytes atomic.Int64
+	ReadBytes, ReadCount atomic.Int64
 }
 
 // ReadRange implements Store.
 func (s *CountingStore) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	s.ReadCount.Add(1)
 	err := s.Store.ReadRange(ctx, object, buffer, offset)
 	if err == nil {
 		s.ReadBytes.Add(int64(len(buffer)))
@@ -24,6 +25,7 @@ func (s *CountingStore) ReadRange(ctx context.Context, object Object, buffer []b
 
 // ScanRange implements Store.
 func (s *CountingStore) ScanRange(ctx context.Context, object Object, within source.Range, scan ScanFunc) ([]byte, error) {
+	s.ReadCount.Add(1)
 	summary, err := s.Store.ScanRange(ctx, object, within, scan)
 	if err == nil {
 		s.ReadBytes.Add(within.Length())
@@ -33,6 +35,7 @@ func (s *CountingStore) ScanRange(ctx context.Context, object Object, within sou
 
 // ReadHead implements Store.
 func (s *CountingStore) ReadHead(ctx context.Context, name string, maxBytes int64) (Object, []byte, error) {
+	s.ReadCount.Add(1)
 	object, head, err := s.Store.ReadHead(ctx, name, maxBytes)
 	s.ReadBytes.Add(int64(len(head)))
 	return object, head, err

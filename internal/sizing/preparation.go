@@ -1,0 +1,146 @@
+package sizing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg"
+	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/sealed"
+)
+
+const (
+	// maxIndexedBytes is the part of a source whose index pass is timed.
+	maxIndexedBytes = 128 << 20
+	// maxWarmedTitleCount limits the slow titles whose warming is measured.
+	maxWarmedTitleCount = 3
+	// onboardRequestCount requests, one after the other, onboard a title of GCM chunks in S3.
+	onboardRequestCount = 9
+	// onboardParallelism is the default of "onboard --parallel-titles".
+	onboardParallelism = 16
+)
+
+var errEnoughBytes = errors.New("the index pass has read maxIndexedBytes")
+
+// Step is the work of one step of the preparation of an archive.
+type Step struct {
+	TitleCount float64 `json:"title_count"`
+	// Seconds is the elapsed time. In the sums of a Sample, it is that of one title at a time.
+	Seconds            float64 `json:"time_s"`
+	SourceRequestCount float64 `json:"source_request_count"`
+	SourceBytes        float64 `json:"source_bytes"`
+}
+
+// Preparation holds the steps from an archive of chunks to one that is indexed, and whose slow titles are warm.
+type Preparation struct {
+	SlotCount int  `json:"slot_count"`
+	Onboard   Step `json:"onboard"`
+	Index     Step `json:"index"`
+	WarmSlow  Step `json:"warm_slow"`
+}
+
+func (s *Step) addTitle(used usage, factor float64) {
+	s.TitleCount++
+	s.Seconds += factor * used.elapsedSeconds
+	s.SourceRequestCount += factor * used.sourceRequestCount
+	s.SourceBytes += factor * used.sourceBytes
+}
+
+// scale returns the work for factor times as many titles, parallelism at a time.
+func (s Step) scale(factor float64, parallelism int) Step {
+	return Step{
+		TitleCount: factor * s.TitleCount, Seconds: factor * s.Seconds / float64(parallelism),
+		SourceRequestCount: factor * s.SourceRequestCount, SourceBytes: factor * s.SourceBytes,
+	}
+}
+
+// PredictPreparation returns the work for titleCount titles like the sampled ones, on slotCount idle slots.
+func (s *Sample) PredictPreparation(titleCount, slotCount int) Preparation {
+	factor := float64(titleCount) / float64(s.PlayableCount+s.FailedCount)
+	return Preparation{
+		SlotCount: slotCount, Onboard: s.onboarding.scale(factor, onboardParallelism),
+		Index:    s.indexing.scale(factor, min(slotCount, titleCount)),
+		WarmSlow: s.warming.scale(factor*float64(s.SlowCount)/max(s.warming.TitleCount, 1), slotCount),
+	}
+}
+
+func (s *Sample) addPreparation(ctx context.Context, title *probedTitle) error {
+	pass, err := title.measureIndexPass(ctx)
+	if err != nil {
+		return err
+	}
+	record, timing, err := title.measureEncodeTimes(ctx)
+	if err != nil {
+		return err
+	}
+	pass.elapsedSeconds, pass.sourceRequestCount = pass.elapsedSeconds+timing.elapsedSeconds, pass.sourceRequestCount+timing.sourceRequestCount
+	s.indexing.addTitle(pass, 1)
+	if sealed.IsManifestName(title.name) {
+		s.onboarding.addTitle(usage{elapsedSeconds: title.probeUsage.latency.Seconds(), sourceRequestCount: 1}, onboardRequestCount)
+	}
+	if !record.IsSlow() {
+		return nil
+	} else if s.SlowCount++; s.SlowCount > maxWarmedTitleCount {
+		return nil
+	}
+	tracks := playlist.ListDefaultEncodes(title.probe.Manifest)
+	used, err := title.measureTracks(ctx, tracks...)
+	if err != nil {
+		return err
+	}
+	// Each track is read by another worker. Reads overlap the encodes.
+	used.elapsedSeconds = used.cpuSeconds
+	used.sourceBytes, used.sourceRequestCount = float64(len(tracks))*used.sourceBytes, float64(len(tracks))*used.sourceRequestCount
+	s.warming.addTitle(used, title.probe.Manifest.Duration.Seconds()/max(used.mediaSeconds, 1))
+	return nil
+}
+
+// measureIndexPass extrapolates the pass over a large source from its progress after the first report.
+func (t *probedTitle) measureIndexPass(ctx context.Context) (usage, error) {
+	var remainder usage
+	used, err := t.measureUsage(ctx, func(tool *ffmpeg.Encoder, file source.File, used *usage) error {
+		var first usage
+		var firstOffset int64
+		_, err := tool.IndexSource(ctx, t.ref, file, func(offset int64) error {
+			current := used.sampleCounters()
+			if firstOffset == 0 {
+				first, firstOffset = current, offset
+			} else if offset-firstOffset >= maxIndexedBytes && offset < file.Size() {
+				ratio := float64(file.Size()-offset) / float64(offset-firstOffset)
+				remainder = usage{
+					elapsedSeconds:     ratio * (current.elapsedSeconds - first.elapsedSeconds),
+					sourceRequestCount: ratio * (current.sourceRequestCount - first.sourceRequestCount),
+					sourceBytes:        ratio * (current.sourceBytes - first.sourceBytes),
+				}
+				return errEnoughBytes
+			}
+			return nil
+		})
+		if remainder.elapsedSeconds > 0 {
+			return nil
+		}
+		return err
+	})
+	used.elapsedSeconds += remainder.elapsedSeconds
+	used.sourceRequestCount += remainder.sourceRequestCount
+	used.sourceBytes += remainder.sourceBytes
+	return used, err
+}
+
+// measureEncodeTimes runs the encode with which an index pass ends. A title that seems slow is timed again, without its reads.
+func (t *probedTitle) measureEncodeTimes(ctx context.Context) (record segment.IndexRecord, first usage, err error) {
+	_, err = t.measureUsage(ctx, func(tool *ffmpeg.Encoder, file source.File, used *usage) error {
+		job := encoder.Job{Title: t.ref, Manifest: t.probe.Manifest, File: file, LoadIndexPage: t.probe.LoadIndexPage}
+		getTime := func() time.Duration { return time.Since(used.startedAt) }
+		record.SeekTime, record.SegmentTime = encoder.MeasureEncodeTimes(ctx, tool, job, getTime)
+		if first = used.sampleCounters(); record.IsSlow() {
+			record.SeekTime, record.SegmentTime = encoder.MeasureEncodeTimes(ctx, tool, job, getTime)
+		}
+		return nil
+	})
+	return record, first, err
+}
