@@ -69,7 +69,6 @@ func TestSeeksInIndexedTitlesDependOnNoUnreadBytes(t *testing.T) {
 					title, err = gateway.GetTitle(t.Context(), id)
 					return err == nil
 				}, changeTimeout, serverPollInterval)
-				require.Equal(t, id != "gap.playhead", title.IsIndexed)
 				track := title.Renditions[0]
 				response := sendRequest(t, http.MethodGet, gateway.BaseURL+track.FormatSegmentURL(index), nil)
 				return response.Status, slices.Concat(sendRequest(t, http.MethodGet, gateway.BaseURL+track.InitURL, nil).Body, response.Body)
@@ -84,6 +83,12 @@ func TestSeeksInIndexedTitlesDependOnNoUnreadBytes(t *testing.T) {
 			require.Equal(t, http.StatusUnprocessableEntity, status)
 			_, file = seekTitle("gap.playhead", 2)
 			require.True(t, splice.MatchesGOP(t, 2, file))
+			for id, expected := range map[string]bool{"spliced.mp4": true, "gap.playhead": false} {
+				require.Eventually(t, func() bool {
+					title, err := gateway.GetTitle(t.Context(), id)
+					return err == nil && title.IsIndexed == expected
+				}, changeTimeout, serverPollInterval)
+			}
 		})
 	}
 }

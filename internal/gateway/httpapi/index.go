@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // resolvePlayableVersion is resolveCurrentVersion. With RequiresIndex, it returns only a version that an index pass has read.
@@ -16,15 +17,22 @@ func (s *server) resolvePlayableVersion(c *call) (segment.TitleRef, titles.Manif
 		return s.resolveCurrentVersion(c)
 	}
 	for c.getContext().Err() == nil {
-		title, manifest, err := s.resolveCurrentVersion(c)
-		if err != nil {
-			return title, manifest, err
+		// The pass replaces the probe.
+		title, err := s.Titles.FindCurrentVersion(c.getContext(), c.titleID)
+		isComplete := false
+		if err == nil {
+			isComplete, err = s.Preparer.HasCompleteProbe(c.getContext(), title.ID, title.TitleVersion)
 		}
-		if isComplete, err := s.Preparer.HasCompleteProbe(c.getContext(), title.ID, title.TitleVersion); isComplete || err != nil {
+		if isComplete {
+			manifest, err := s.getManifest(c, title.TitleVersion)
 			return title, manifest, err
+		} else if err == nil {
+			err = s.waitForIndex(c, title)
 		}
-		if err := s.waitForIndex(c, title); err != nil && problem.GetCode(err) != problem.VersionGone {
-			return title, manifest, err
+		if err != nil && problem.GetCode(err) != problem.VersionGone {
+			return title, titles.Manifest{}, err
+		} else if err != nil {
+			_ = wait.Sleep(c.getContext(), storeEventDelay)
 		}
 	}
 	return segment.TitleRef{}, titles.Manifest{}, context.Cause(c.getContext())

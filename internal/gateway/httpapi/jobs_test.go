@@ -241,6 +241,29 @@ func TestMalformedJobsAreRefusedWithTheCause(t *testing.T) {
 	})
 }
 
+func (h *harness) publishCompleteManifest(title segment.TitleRef, keyIndex uint32) {
+	manifest := *filmManifest
+	manifest.Index = segment.IndexedManifestIndex
+	encoded, err := segment.EncodeManifest(&manifest)
+	require.NoError(h, err)
+	h.store.publishObject(title.Key(segment.TrackManifest, keyIndex), encoded, false)
+}
+
+func TestRequiredIndexRefusesASampledManifestThatADamagedPassHasKept(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishSegment(0)
+		h.publishIndexRecord(film, 0, segment.IndexRecord{Damage: "chunk 7"})
+		for _, url := range []string{filmURL, formatTrackURL(film, "0.m4s")} {
+			require.Contains(h, h.requireProblem(h.sendGet(url), 422, problem.SourceDamaged), "chunk 7")
+		}
+		require.Empty(h, h.schedulers.listDemands())
+		time.Sleep(6 * time.Minute)
+		require.Equal(h, demand.BuildIndexDemand(film, 1, demand.Must), h.requireOneDemand())
+		h.publishCompleteManifest(film, segment.IndexedManifestIndex)
+		require.Equal(h, http.StatusOK, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
+	}, requireIndex)
+}
+
 func requireIndex(config *Config) { config.RequiresIndex = true }
 
 func TestRequiredIndexHoldsEveryRequestForATitleEvenIfItIsReady(t *testing.T) {
@@ -257,7 +280,7 @@ func TestRequiredIndexHoldsEveryRequestForATitleEvenIfItIsReady(t *testing.T) {
 			h.requireProblem(h.sendGet(formatTrackURL(film, "0.m4s"), proxyHeader, proxyAuthorize), 503, problem.Busy)
 			require.Equal(h, demand.BuildIndexDemand(film, 0, demand.Must), h.requireOneDemand(), "the pass outlasts its requests")
 			waitForResponse := h.startHeldGet(url)
-			h.publishIndexRecord(film, 0, segment.IndexRecord{})
+			h.publishCompleteManifest(film, segment.IndexedManifestIndex)
 			require.Equal(h, http.StatusOK, waitForResponse().Code, url)
 		}, requireIndex)
 	}
@@ -270,8 +293,7 @@ func TestRequiredIndexRefusesTheReadySegmentsOfAVersionThatThePassSupersedes(t *
 		time.Sleep(time.Second)
 		next := segment.NewTitleRef(filmID, film.Revision, profile, 1)
 		h.store.publishObject(film.Key(segment.TrackSuperseded, 0), nil, false)
-		h.publishManifest(next, filmManifest, false)
-		h.publishIndexRecord(next, 0, segment.IndexRecord{})
+		h.publishCompleteManifest(next, 0)
 		h.requireProblem(waitForSegment(), 410, problem.VersionGone)
 		require.Contains(h, waitForPlaylist().Body.String(), next.Version.String())
 	}, requireIndex)
@@ -281,7 +303,7 @@ func TestRequiredIndexHoldsAStockPlayerForLonger(t *testing.T) {
 	runTest(t, func(h *harness) {
 		waitForPlaylist := h.startHeldGet(filmURL + "/playlist.m3u8")
 		time.Sleep(time.Minute)
-		h.publishIndexRecord(film, 0, segment.IndexRecord{})
+		h.publishCompleteManifest(film, segment.IndexedManifestIndex)
 		require.Equal(h, http.StatusOK, waitForPlaylist().Code)
 	}, requireIndex)
 }

@@ -74,7 +74,7 @@ type Config struct {
 	Workers     delivery.Workers
 	Jobs        *jobs.Manager
 	Preparer    *prepare.Preparer
-	// RequiresIndex makes the viewers of a title wait until it has an index record.
+	// RequiresIndex makes the viewers of a title wait until an index pass has read it.
 	RequiresIndex bool
 	Contacts
 	Monitor  *health.Monitor

@@ -3,7 +3,6 @@ package prepare
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
@@ -11,12 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
-)
-
-const (
-	// A pass for which a viewer has waited stays demanded for requiredPassTimeout, so that a player's retry finds it further on.
-	requiredPassTimeout = time.Hour
-	maxRequiredPasses   = 4096
 )
 
 func countRecords(readiness *storeview.Title) uint32 {
@@ -69,41 +62,3 @@ func (t *task) indexTitle(ctx context.Context, readiness *storeview.Title) (clie
 	return result, nil
 }
 
-// HasCompleteProbe reports whether an index pass has read a version of title id. Its manifest precedes its record by seconds.
-func (p *Preparer) HasCompleteProbe(ctx context.Context, id string, version segment.TitleVersion) (bool, error) {
-	readiness := p.View.AcquireTitle(id, version)
-	defer readiness.Release()
-	err := readiness.WaitUntilSynchronized(ctx)
-	return countRecords(readiness) > 0 || readiness.IsReady(segment.TrackManifest, segment.IndexedManifestIndex), err
-}
-
-// WaitForIndex has title, which is current, indexed ahead of all jobs. It fails with problem.VersionGone if that supersedes it.
-func (p *Preparer) WaitForIndex(ctx context.Context, title segment.TitleRef) error {
-	results := p.requiredPasses.DoChan(title.TitleVersion.String(), func() (any, error) { return nil, p.runRequiredPass(title) })
-	for {
-		select {
-		case result := <-results:
-			return result.Err
-		case <-time.After(readinessPollInterval):
-			if isComplete, _ := p.HasCompleteProbe(ctx, title.ID, title.TitleVersion); isComplete {
-				return nil
-			}
-		case <-ctx.Done():
-			return problem.Errorf(problem.Busy, "title %q is being indexed before its first play: %w", title.ID, context.Cause(ctx))
-		}
-	}
-}
-
-func (p *Preparer) runRequiredPass(title segment.TitleRef) error {
-	if !p.requiredPassPermits.TryAcquire(1) {
-		return problem.Errorf(problem.Busy, "%d other titles await their index pass", maxRequiredPasses)
-	}
-	defer p.requiredPassPermits.Release(1)
-	ctx, cancel := context.WithTimeoutCause(p.lifetime, requiredPassTimeout,
-		problem.Errorf(problem.Busy, "title %q was not indexed within %s", title.ID, requiredPassTimeout))
-	defer cancel()
-	readiness := p.View.AcquireTitle(title.ID, title.TitleVersion)
-	defer readiness.Release()
-	_, err := p.fetchDemanded(ctx, readiness, demand.BuildIndexDemand(title, 0, demand.Must))
-	return err
-}
