@@ -78,7 +78,8 @@ func buildInputFilter(video *media.Video, in input.Input) string {
 		filter += fmt.Sprintf(",trim=start_pts=%d:end_pts=%d", video.Start.Microseconds()-offset, video.End.Microseconds()-offset)
 	}
 	if video.IntactStart != nil {
-		filter += fmt.Sprintf(",trim=start_pts=%d", (*video.IntactStart - in.TimestampOffset - media.TimestampPrecision/2).Microseconds())
+		start := *video.IntactStart - in.TimestampOffset - media.TimestampPrecision/2
+		filter += fmt.Sprintf(",trim=start_pts=%d", start.Microseconds())
 	}
 	if video.HasGStreamerOffset() {
 		filter += ",setpts='PTS+lt(PTS,0)*1000*2^32'" // ffmpeg takes the offset for a wraparound of ASF's 32-bit milliseconds.
