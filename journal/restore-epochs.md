@@ -57,12 +57,15 @@ it before any immutable response. Joined segments take the intersection of their
 
 ## Checks
 - The simulation keeps what each URL has served across restores, and has a fault that moves directories. It requires one version for each URL, and that a move ends
-  no URL that has served. SEEDS
-- The chaos checker no longer excuses a second version after a restore. Its disks had to keep inode numbers across a power loss, which had otherwise looked like a copy. CHAOS
+  no URL that has served. Seeds 1 to 3,000 pass. It reports the planted bugs `restore-keeps-epoch`, `uncommitted-entry-keeps-epoch` and `log-without-history`.
+- The chaos checker no longer excuses a second version after a restore. Its disks had to keep inode numbers across a power loss, which had otherwise looked like a copy.
+  `--scenario restore` (seeds 3, 101, 102) and `random-operator` (103 to 106, none of which drew a restore), with `--safety-only --workers 2 --load 0.4`, violate no safety promise. With
+  `url-ignores-epoch` it reports 17 second versions in 124 checks.
 - End to end: two restores of one backup, a later backup of the same epoch, a restore of a restore, each kind of evidence alone, and every kind of URL from the cold tier.
   That found one bug: a missing original of an ended epoch answered 502, because the gateway took the 410 for a worker's.
 
 ## What remains
 - A rollback of snapshots without `--restored` is found only by a client that survived it. Until then it can serve second versions. No fix exists: see the proof in the bug's report.
 - A move of most directories at once is a false alarm. It costs each viewer one reload, and each cache one refill.
+- `playhead-bench load` resolves each title once, so its viewers stall after a restore, as they do after a purge.
 - For a few hundred milliseconds after a restore, a running gateway can still issue the old version, whose missing segments then answer 410.
