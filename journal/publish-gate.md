@@ -37,6 +37,13 @@ A prototype gave these times for the first seek in a 2 h MP4 of 1.9 GB, with 2 s
 `remux.MaxFullyInspectedBytes` (8 MiB) stays. It does not bound an assumption, since each remux checks its own packets. It decides whether an uncopyable
 segment costs the whole original or one replacement, and the budget would take originals from titles of 8 to 64 MiB.
 
+## Wrong guesses
+- That a job at media time 0 assumes nothing. An edit list can hide whole GOPs before it, and with them a change: `TestEditListThatHidesAChangeOfSets`
+  showed wrong frames in segment 0. Only the first keyframe of the track is exempt now, and a scan from time 0 includes the hidden ones.
+- That the gate can wait for a snapshot of its checks. The check of an FLV keyframe adds a refusal, which the snapshot missed in most runs.
+- That every finding must supersede the version, as the first version of the gate did. A job that has waited has published nothing wrong, so it is only
+  repeated. A worker caches the findings, because each job of such a title would otherwise encode twice.
+
 ## What cannot be known
 A parameter set or an orientation message between keyframes is visible only to a read of every earlier packet, and one in a lost chunk to nobody:
 `TestReadableBytesDoNotShowAChangeInAMissingChunk` builds two valid files that differ only there. These stay open for titles over the budget that are not indexed.

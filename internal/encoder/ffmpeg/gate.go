@@ -35,8 +35,8 @@ type publishGate struct {
 	findings []encoder.ScanRecord
 
 	mutex sync.Mutex
-	// Each of checks returns nil if the output can be published. It can add assumptions.
-	checks      []func() error
+	// Each of checks yields nil if the output can be published. Before that, it can add assumptions and further checks.
+	checks      []<-chan error
 	assumptions []assumption
 	// The first scannedCount assumptions hold.
 	scannedCount int
@@ -77,11 +77,21 @@ func (g *publishGate) startCheck(check func() error) {
 	if g == nil {
 		return
 	}
-	waitForCheck := sync.OnceValue(check)
-	go func() { _ = waitForCheck() }()
+	result := make(chan error, 1)
+	go func() { result <- check() }()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.checks = append(g.checks, waitForCheck)
+	g.checks = append(g.checks, result)
+}
+
+// takeCheck removes the first of checks, or returns nil.
+func (g *publishGate) takeCheck() (result <-chan error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.checks) > 0 {
+		result, g.checks = g.checks[0], g.checks[1:]
+	}
+	return result
 }
 
 // decidePublication precedes each output, and each report of damage. It waits until scans cover all assumptions.
@@ -96,11 +106,8 @@ func (g *publishGate) decidePublication(ctx context.Context) error {
 }
 
 func (g *publishGate) checkAssumptions(ctx context.Context) error {
-	g.mutex.Lock()
-	checks := g.checks
-	g.mutex.Unlock()
-	for _, waitForCheck := range checks {
-		if err := waitForCheck(); err != nil {
+	for result := g.takeCheck(); result != nil; result = g.takeCheck() {
+		if err := <-result; err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/avc"
@@ -39,6 +40,19 @@ func newOrdinarySplice(name string, repeatCount, fillerBytes int) *mediatest.Spl
 	splice := newSplice(name, repeatCount, fillerBytes)
 	splice.Start = splice.End
 	return splice
+}
+
+func TestGateWaitsForACheckThatAnotherStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, refusal := &publishGate{}, errors.New("refusal")
+		gate.startCheck(func() error {
+			time.Sleep(time.Second)
+			gate.startCheck(func() error { return refusal })
+			return nil
+		})
+		require.ErrorIs(t, gate.decidePublication(t.Context()), refusal)
+		require.ErrorIs(t, gate.decidePublication(t.Context()), refusal, "a refusal holds for all later output")
+	})
 }
 
 func TestSeekPastAnUnreadKeyframeWithOtherSetsHasRightFrames(t *testing.T) {

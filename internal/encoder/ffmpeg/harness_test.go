@@ -111,7 +111,10 @@ func (title *testTitle) openEncoder(t testing.TB, config Config) {
 	config.Logger = slog.New(slog.NewTextHandler(&title.warnings, nil))
 	opened, err := New(config)
 	require.NoError(t, err)
-	t.Cleanup(func() { opened.Close() })
+	t.Cleanup(func() {
+		opened.Close()
+		opened = nil // t keeps this function, and the logger of opened refers to the source.
+	})
 	title.encoder = opened
 }
 
