@@ -33,6 +33,8 @@ type Packet struct {
 	// DTS is set only in MPEG streams.
 	DTS    int64
 	HasPTS bool
+	// IsAligned means that a picture starts with the payload of a packet of the container.
+	IsAligned bool
 	// Headers holds the start of a video packet. For H.264 and HEVC, it holds every
 	// NAL unit with a prefix of h264.LengthSize bytes, but only SliceHeadBytes of each slice.
 	Headers []byte
@@ -259,6 +261,7 @@ func (s *PictureSplitter) addUnit(position int64, data []byte) error {
 	origin, unitBytes := s.findOrigin(position), SliceHeadBytes
 	if len(s.picture.Headers) == 0 {
 		s.picture.Offset, s.picture.StreamID, s.pictureStart = origin.Offset, origin.StreamID, position
+		s.picture.IsAligned = position-origin.position <= 1 // A zero byte can precede the start code.
 	}
 	if origin.HasPTS && !s.picture.HasPTS && !s.hasSlice {
 		s.picture.PTS, s.picture.DTS, s.picture.HasPTS, origin.HasPTS = origin.PTS, origin.DTS, true, false

@@ -60,7 +60,7 @@ func (in Input) BuildProbeCommand(end time.Duration) process.Command {
 	return command
 }
 
-// NewPipedCommand returns the command of an input to which feed writes an MP4 or Matroska file with one stream.
+// NewPipedCommand returns the command of an input to which feed writes an MP4, Matroska or MPEG-TS file with one stream.
 func NewPipedCommand(feed func(io.Writer) error) process.Command {
 	arguments := []string{
 		"-nofind_stream_info", "-strict", resident.DecoderStrictness,

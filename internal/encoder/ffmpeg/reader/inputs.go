@@ -31,9 +31,11 @@ func (r *Reader) TryInputs(ctx context.Context, timeRange media.TimeRange, attem
 			return err
 		}
 	}
-	if buildInput := r.selectDemultiplexer(timeRange); buildInput != nil {
+	for _, buildInput := range r.listDemultiplexers(timeRange) {
 		var in input.Input
-		if in, err = buildInput(timeRange); err == nil {
+		if in, err = buildInput(timeRange); errors.Is(err, errNotIndexed) {
+			continue
+		} else if err == nil {
 			err = r.attemptInput(in, timeRange, attempt)
 		}
 		if !IsDecodingFailure(err) {
@@ -71,32 +73,53 @@ func (r *Reader) attemptInput(in input.Input, timeRange media.TimeRange, attempt
 	return attempt(in)
 }
 
-// selectDemultiplexer returns nil if only ffmpeg can find the packets of timeRange.
-func (r *Reader) selectDemultiplexer(timeRange media.TimeRange) func(media.TimeRange) (input.Input, error) {
+// inputBuilder returns an input for a time range.
+type inputBuilder func(media.TimeRange) (input.Input, error)
+
+// errNotIndexed is the error of an inputBuilder whose index omits the time range.
+var errNotIndexed = errors.New("the index omits the time range")
+
+// listDemultiplexers returns nothing if only ffmpeg can find the packets of timeRange.
+func (r *Reader) listDemultiplexers(timeRange media.TimeRange) []inputBuilder {
 	switch description, video, isVideo := r.Data.Description, r.Data.Description.Video, timeRange.Kind == segment.KindVideo; {
 	case description.Format == "aac" && timeRange.Stream.HasUnreliableSeeks:
-		return func(timeRange media.TimeRange) (input.Input, error) {
+		return []inputBuilder{func(timeRange media.TimeRange) (input.Input, error) {
 			return input.BuildADTSInput(r.Source, description, timeRange)
-		}
+		}}
 	case timeRange.Stream.HasUnreliableSeeks,
 		isVideo && (video.HasUnorderedTimestamps || video.DecoderDelay > 0 || video.HasUnknownKeyframes),
 		isVideo && video.HasUnindexedInheritedSets:
 		return nil
 	case r.Data.GetIndex().HasStream(timeRange.Stream.Index):
-		return r.BuildIndexedInput
+		return []inputBuilder{r.BuildIndexedInput}
 	case isVideo && mpeg.CanDemultiplexVideo(description):
-		return r.buildProgramStreamInput
+		return []inputBuilder{r.buildProgramStreamInput}
 	case isVideo && mpeg.HasHEVCVideo(description):
-		return func(timeRange media.TimeRange) (input.Input, error) {
+		return []inputBuilder{r.buildTransportInput, func(timeRange media.TimeRange) (input.Input, error) {
 			return input.BuildHEVCInput(r.Data.Layout, r.Source, description, timeRange)
-		}
+		}}
 	case description.Format == media.FormatMPEGPS && timeRange.Stream.Codec == media.CodecDVDLPCM:
-		return func(timeRange media.TimeRange) (input.Input, error) {
+		return []inputBuilder{func(timeRange media.TimeRange) (input.Input, error) {
 			return input.BuildLPCMInput(container.NewReader(r.Source), timeRange)
-		}
+		}}
 	default:
-		return nil
+		return []inputBuilder{r.buildTransportInput}
 	}
+}
+
+// buildTransportInput returns an input that pipes the packets that r.Data.MPEG locates, as a transport stream.
+func (r *Reader) buildTransportInput(timeRange media.TimeRange) (input.Input, error) {
+	excerpt, err := r.Data.MPEG.FindExcerpt(r.LoadPage, timeRange)
+	if excerpt == nil {
+		return input.Input{}, cmp.Or(err, errNotIndexed)
+	}
+	feed := func(stdin io.Writer) error {
+		return excerpt.WriteStream(stdin, r.OpenSource(), r.Data.Description, r.Data.Layout)
+	}
+	return input.Input{
+		Command:         input.NewPipedCommand(feed),
+		TimestampOffset: excerpt.GetTimestampOffset(), MayStartLate: !excerpt.StartsStream, MayLosePackets: true,
+	}, nil
 }
 
 func (r *Reader) listSeekingInputs(timeRange media.TimeRange) []input.Input {
@@ -139,7 +162,8 @@ func isBroadcastCodec(codec string) bool {
 
 func (r *Reader) buildProgramStreamInput(timeRange media.TimeRange) (input.Input, error) {
 	detector := &mpeg.ZeroRunDetector{Source: r.Source}
-	excerpt, reader, err := mpeg.FindVideoExcerpt(io.NewSectionReader(detector, 0, r.Source.Size()), r.Data.Description, timeRange)
+	content := io.NewSectionReader(detector, 0, r.Source.Size())
+	excerpt, reader, err := r.Data.MPEG.FindVideoExcerpt(r.LoadPage, content, r.Data.Description, timeRange)
 	if err != nil {
 		return input.Input{}, err
 	}

@@ -61,6 +61,8 @@ type TitleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	mpeg.Layout
+	// MPEG is set by a complete probe of a transport or program stream.
+	MPEG mpeg.Index `json:",omitempty" output:"-"`
 	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
 	EditedVideo *mp4.EditedVideo `json:",omitempty"`
 	// IsRetimed is the result of mp4.Tables.IsRetimed.

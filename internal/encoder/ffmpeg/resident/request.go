@@ -2,7 +2,7 @@
 //
 // They share a Unix socket. The child sends one Greeting. For each encode, the worker sends a Request with the
 // standard streams of that encode, and the child closes them and answers with a Status. The streams are those that the
-// ffmpeg program would have: an MP4 or Matroska file with one track, FLV, and a log. Closing the output cancels the encode.
+// ffmpeg program would have: an MP4, Matroska or MPEG-TS file with one track, FLV, and a log. Closing the output cancels the encode.
 package resident
 
 import (
@@ -24,7 +24,7 @@ const (
 	// ProgramName is the file name of the child.
 	ProgramName = "playhead-encoder"
 	// ProtocolArgument is the only argument of the child. It changes with the protocol.
-	ProtocolArgument = "--protocol=5"
+	ProtocolArgument = "--protocol=6"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
 	// TransferBytes is the size of the pipes for media, and of the reads of the child. Each read wakes the worker.
@@ -40,7 +40,7 @@ func FindProgram() string {
 // Options and messages that playhead-encoder shares with the ffmpeg program.
 const (
 	// InputFormats holds the demuxers that may read the input.
-	InputFormats = "mov,matroska"
+	InputFormats = "mov,matroska,mpegts"
 	// DecoderStrictness replaces stream analysis, which would decode the first
 	// frames twice, for H.264 that does not declare its reorder depth.
 	DecoderStrictness = "1"

@@ -49,7 +49,7 @@ type Demuxer struct {
 func (d *Demuxer) Scan(content *io.SectionReader, offset int64) error {
 	d.videoID, d.splitter, d.packetSize, d.previousEnd, d.hasStarted = unknownStreamID, nil, 0, 0, false
 	if video := d.Description.Video; video != nil {
-		if d.splitter = container.NewPictureSplitter(video.Codec, d.Visit); d.splitter != nil {
+		if d.splitter = container.NewPictureSplitter(video.Codec, d.visitPacket); d.splitter != nil {
 			d.videoID = video.ID
 			d.Survey.watchPictures(d.splitter)
 		}
@@ -81,6 +81,11 @@ func (d *Demuxer) Scan(content *io.SectionReader, offset int64) error {
 	return d.splitter.Flush()
 }
 
+func (d *Demuxer) visitPacket(packet *container.Packet) error {
+	d.Survey.addPacket(packet, d.Description)
+	return d.Visit(packet)
+}
+
 // skipBytes takes bytes that belong to no packet.
 func (d *Demuxer) skipBytes(data []byte) {
 	d.hasZeroRun = d.hasZeroRun || bytes.Contains(data, zeroRun)
@@ -90,7 +95,7 @@ func (d *Demuxer) skipBytes(data []byte) {
 func (d *Demuxer) endGap(offset, minBytes int64) error {
 	if d.hasZeroRun = false; d.previousEnd == 0 || offset-d.previousEnd < minBytes {
 		return nil
-	} else if d.VisitZeroRun != nil {
+	} else if d.Survey.addGap(d.previousEnd, offset); d.VisitZeroRun != nil {
 		d.VisitZeroRun(source.Range{Start: d.previousEnd, End: offset})
 	}
 	if d.hasStarted = false; d.splitter == nil {
@@ -126,12 +131,14 @@ func findTransportPacket(data []byte, end int) (position, packetSize int) {
 // scanTransportWindow handles the packets that start in the first end bytes of data, which lies at offset.
 // It returns the position at which the next call must start.
 func (d *Demuxer) scanTransportWindow(data []byte, offset int64, end int) (position int, err error) {
-	const headerBytes, unitStartFlag, scramblingFlags, adaptationFlag, payloadFlag = 4, 0x40, 0xC0, 0x20, 0x10
+	const scramblingFlags = 0xC0
 	for ; position < end && err == nil; position += d.packetSize {
 		if d.packetSize == 0 || data[position] != transportSyncByte {
 			start := max(position-max(d.packetSize-1, 0), 0) // The last packet can be truncated.
 			distance, size := findTransportPacket(data[start:], end-start)
-			position, d.packetSize = start+distance, size
+			if position, d.packetSize = start+distance, size; d.previousEnd > 0 {
+				d.Survey.addGap(d.previousEnd-1, offset+int64(position))
+			}
 			if d.skipBytes(data[start:min(position+zeroRunBytes*(1-min(size, 1)), len(data))]); size == 0 {
 				return position, nil
 			} else if d.hasZeroRun {
@@ -141,11 +148,9 @@ func (d *Demuxer) scanTransportWindow(data []byte, offset int64, end int) (posit
 		if err != nil || position+transportPacketBytes > len(data) {
 			return len(data), err
 		}
-		packet, payloadOffset := data[position:][:transportPacketBytes], headerBytes
-		if d.previousEnd = offset + int64(position+transportPacketBytes); packet[3]&adaptationFlag != 0 {
-			payloadOffset += 1 + int(packet[headerBytes])
-		}
-		switch id := parsePID(packet); {
+		packet := data[position:][:transportPacketBytes]
+		d.previousEnd = offset + int64(position+transportPacketBytes)
+		switch id, payloadOffset := parsePID(packet), findPayloadOffset(packet); {
 		case packet[3]&(scramblingFlags|payloadFlag) != payloadFlag || payloadOffset >= transportPacketBytes:
 		case packet[1]&unitStartFlag == 0:
 			if id == d.videoID && d.hasStarted {
@@ -202,7 +207,7 @@ func (d *Demuxer) addPESPacket(id int64, data []byte, offset int64, headerBytes 
 	}
 	if id != d.videoID {
 		if d.packet.HasPTS {
-			return d.Visit(&d.packet)
+			return d.visitPacket(&d.packet)
 		}
 		return nil
 	}

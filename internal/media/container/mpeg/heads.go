@@ -40,12 +40,11 @@ func (w headWatcher) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // joinPacketHead returns about container.PacketPrefixBytes of the PES packet that starts in the first transport packet of data.
 func joinPacketHead(data []byte) (joined []byte) {
-	const headerBytes, unitStartFlag, adaptationFlag, payloadFlag = 4, 0x40, 0x20, 0x10
 	sizeIndex := slices.IndexFunc(packetSizes, func(size int) bool {
 		return 2*size < len(data) && data[size] == transportSyncByte && data[2*size] == transportSyncByte
 	})
 	for start := 0; start+transportPacketBytes <= len(data); start += packetSizes[max(sizeIndex, 0)] {
-		packet, payloadOffset := data[start:][:transportPacketBytes], headerBytes
+		packet := data[start:][:transportPacketBytes]
 		switch {
 		case packet[0] != transportSyncByte || len(joined) >= container.PacketPrefixBytes:
 			return joined
@@ -53,10 +52,8 @@ func joinPacketHead(data []byte) (joined []byte) {
 			continue
 		case start > 0 && packet[1]&unitStartFlag != 0:
 			return joined
-		case packet[3]&adaptationFlag != 0:
-			payloadOffset += 1 + int(packet[headerBytes])
 		}
-		joined = append(joined, packet[min(payloadOffset, len(packet)):]...)
+		joined = append(joined, packet[min(findPayloadOffset(packet), len(packet)):]...)
 	}
 	return joined
 }

@@ -22,7 +22,18 @@ var packStartCode = []byte{0, 0, 1, packStartID}
 // scanPackets calls visit for each packet of a program stream, from the first
 // pack after start on, until it returns false. seconds is the PTS relative to referenceTicks, or NaN.
 func scanPackets(reader *container.Reader, start, referenceTicks int64, visit func(packet []byte, seconds float64) bool) error {
-	signature := packStartCode
+	return scanPacketsFrom(reader, start, packStartCode, func(packet []byte, _ int64) bool {
+		var head [maxHeaderBytes]byte
+		copy(head[:], packet)
+		if fields := findTimestampFields(head[:]); fields != nil {
+			return visit(packet, float64(subtractTimestamps(parseTimestamp(fields), referenceTicks))/ticksPerSecond)
+		}
+		return visit(packet, math.NaN())
+	})
+}
+
+// scanPacketsFrom is scanPackets from the first occurrence of signature on.
+func scanPacketsFrom(reader *container.Reader, start int64, signature []byte, visit func(packet []byte, offset int64) bool) error {
 	for offset := start; offset < reader.Size()-packetPrefixBytes; {
 		if offset-start > container.MaxRangeBytes {
 			return fmt.Errorf("%w: the scan from offset %d exceeds %d bytes", container.ErrUnsupported, start, container.MaxRangeBytes)
@@ -40,14 +51,8 @@ func scanPackets(reader *container.Reader, start, referenceTicks int64, visit fu
 			offset += int64(max(distance, 1))
 			continue
 		}
-		var head [maxHeaderBytes]byte
-		copy(head[:], data)
-		seconds := math.NaN()
-		if fields := findTimestampFields(head[:]); fields != nil {
-			seconds = float64(subtractTimestamps(parseTimestamp(fields), referenceTicks)) / ticksPerSecond
-		}
-		packet, err := reader.ReadAtMost(offset, packetPrefixBytes+int64(binary.BigEndian.Uint16(head[4:])))
-		if err != nil || !visit(packet, seconds) {
+		packet, err := reader.ReadAtMost(offset, packetPrefixBytes+int64(binary.BigEndian.Uint16(data[4:])))
+		if err != nil || !visit(packet, offset) {
 			return err
 		}
 		offset += int64(len(packet))

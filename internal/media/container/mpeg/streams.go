@@ -9,6 +9,8 @@ const (
 	transportPacketBytes = 188
 	transportSyncByte    = 0x47
 	unknownStreamID      = -1
+	// A transport packet has unitStartFlag in byte 1 of its header, and the other flags in byte 3.
+	transportHeaderBytes, unitStartFlag, adaptationFlag, payloadFlag = 4, 0x40, 0x20, 0x10
 )
 
 // findPID returns the PID of the transport packet whose payload starts with the PES header at position of data.
@@ -21,15 +23,19 @@ func findPID(data []byte, position int) int64 {
 
 func parsePID(packet []byte) int64 { return int64(packet[1]&0x1F)<<8 | int64(packet[2]) }
 
+// findPayloadOffset returns the size of the header and the adaptation field of a transport packet.
+func findPayloadOffset(packet []byte) int {
+	if packet[3]&adaptationFlag == 0 {
+		return transportHeaderBytes
+	}
+	return transportHeaderBytes + 1 + int(packet[transportHeaderBytes])
+}
+
 // findPacketStart returns the position of the transport packet that starts a unit with its payload at position of data, or -1.
 func findPacketStart(data []byte, position int) int {
-	const headerBytes, unitStartFlag, adaptationFlag = 4, 0x40, 0x20
-	for start := position - headerBytes; start >= max(position-transportPacketBytes, 0); start-- {
-		packet, payloadOffset := data[start:], headerBytes
-		if packet[3]&adaptationFlag != 0 {
-			payloadOffset += 1 + int(packet[headerBytes])
-		}
-		if packet[0] == transportSyncByte && packet[1]&unitStartFlag != 0 && start+payloadOffset == position {
+	for start := position - transportHeaderBytes; start >= max(position-transportPacketBytes, 0); start-- {
+		packet := data[start:]
+		if packet[0] == transportSyncByte && packet[1]&unitStartFlag != 0 && start+findPayloadOffset(packet) == position {
 			return start
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // Survey holds what ScanLayout and FindPassages need from a read of a whole source. A nil Survey ignores its input.
@@ -22,9 +23,12 @@ type Survey struct {
 	lastSection []byte
 	// clock is nil unless the pictures of the video need CanDemultiplexVideo.
 	clock *frameClock
+	// gaps holds, in ascending order, ranges that have bytes outside packets.
+	gaps []source.Range
 }
 
 type surveyedStream struct {
+	intervalLog
 	firstOffset int64
 	// decodeTime is that of the latest header, and ticks its distance from the first.
 	decodeTime, ticks int64
@@ -177,6 +181,10 @@ func (c *frameClock) resolveFrames(keptCount int) {
 
 // ConvertTimestamp returns the source timestamp of ticks, a PTS or DTS in the packet at offset.
 func (l Layout) ConvertTimestamp(description *media.Description, offset, ticks int64) time.Duration {
+	return timescale.ConvertToDuration(l.convertTicks(description, offset, ticks))
+}
+
+func (l Layout) convertTicks(description *media.Description, offset, ticks int64) int64 {
 	const margin = 10 * time.Minute
 	if description.Format == media.FormatMPEGTS {
 		offset += transportPacketBytes - 1 // A span starts at the PES header.
@@ -191,5 +199,5 @@ func (l Layout) ConvertTimestamp(description *media.Description, offset, ticks i
 		}
 	}
 	earliest := timescale.ConvertToTicks(start.Truncate(time.Second) - margin)
-	return timescale.ConvertToDuration(earliest + (ticks-earliest)&(1<<timestampBits-1))
+	return earliest + (ticks-earliest)&(1<<timestampBits-1)
 }

@@ -31,11 +31,24 @@ func CanDemultiplexVideo(description *media.Description) bool {
 func FindVideoExcerpt(
 	source *io.SectionReader, description *media.Description, timeRange media.TimeRange,
 ) (*container.Excerpt, *container.Reader, error) {
+	return Index(nil).FindVideoExcerpt(nil, source, description, timeRange)
+}
+
+// FindVideoExcerpt is the function of that name, without a bisection of source where i has the seek point.
+func (i Index) FindVideoExcerpt(
+	loadPage container.PageLoader, source *io.SectionReader, description *media.Description, timeRange media.TimeRange,
+) (*container.Excerpt, *container.Reader, error) {
 	video, start := description.Video, min(timeRange.Start, timeRange.Stream.End)
 	end := max(min(timeRange.End, video.End+media.MaxInterleaveError), video.Start) + videoMargin
 	for margin := videoMargin; ; margin *= 4 {
 		reference := (start - margin).Truncate(time.Second)
-		offset, err := bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0, isAnyPacket)
+		var offset int64
+		indexed, err := i.FindExcerpt(loadPage, media.TimeRange{Stream: &video.Stream, Start: reference, End: reference})
+		if indexed == nil && err == nil {
+			offset, err = bisectPackets(container.NewReader(source), timescale.ConvertToTicks(reference), 0, isAnyPacket)
+		} else if err == nil && !indexed.StartsStream {
+			offset = indexed.Offset
+		}
 		if err != nil {
 			return nil, nil, err
 		}

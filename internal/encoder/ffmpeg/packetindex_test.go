@@ -1,0 +1,263 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/Eyevinn/mp4ff/bits"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// removePacketIndex returns title as it plays before its index pass, with the same description.
+func (title *testTitle) removePacketIndex(t testing.TB) *testTitle {
+	data, err := reader.DecodeTitleData(title.Manifest)
+	require.NoError(t, err)
+	data.MPEG = nil
+	for index := range data.Passages {
+		data.Passages[index].Data.MPEG = nil
+	}
+	unindexed := &testTitle{Probe: title.Probe, encoder: title.encoder, file: title.file, threadCount: title.threadCount}
+	unindexed.Manifest = new(*title.Manifest)
+	unindexed.Manifest.EncoderData, err = json.Marshal(data)
+	require.NoError(t, err)
+	return unindexed
+}
+
+// requireSameOutput compares each segment of title with that of the same title without its packet index.
+func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
+	t.Helper()
+	title.threadCount = 1
+	unindexed, track := title.removePacketIndex(t), segment.Track360p
+	expected := unindexed.encodeTrack(t, track, 1)
+	require.Equal(t, fmt.Sprint(decodeFrameNumbers(t, expected)), fmt.Sprint(decodeFrameNumbers(t, title.encodeRandomly(t, random, track))))
+	if title.Manifest.FindTrack(firstAudioTrack) != nil {
+		expectedSamples := decodeSamples(t, unindexed.encodeTrack(t, firstAudioTrack, 1))
+		samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
+		require.Len(t, samples, len(expectedSamples))
+		for index, sample := range samples {
+			if math.Abs(float64(sample-expectedSamples[index])) > 0.1 {
+				require.Equal(t, expectedSamples[index], sample, "sample at %f s", float64(index)/48000)
+			}
+		}
+	}
+	// The ffmpeg program encodes the same pictures to the same bytes.
+	title.openEncoder(t, Config{})
+	unindexed.encoder = title.encoder
+	for index := range title.Manifest.SegmentCount() {
+		require.True(t, bytes.Equal(unindexed.encodeWithInit(t, track, index), title.encodeWithInit(t, track, index)), "segment %d", index)
+	}
+	title.encodeWithInit(t, title.Manifest.Tracks[len(title.Manifest.Tracks)-1].Track, 1)
+}
+
+// generateFieldStream returns H.264 whose numbered frames are pairs of uncompressed field pictures.
+func generateFieldStream(frameCount int) (stream []byte) {
+	const gopLength, numberBits = 12, 8
+	addUnit := func(header uint, write func(*bits.EBSPWriter)) {
+		var unit bytes.Buffer
+		writer := bits.NewEBSPWriter(&unit)
+		writer.Write(header, 8)
+		write(writer)
+		writer.WriteRbspTrailingBits()
+		stream = append(append(stream, 0, 0, 0, 1), unit.Bytes()...)
+	}
+	writeCodes := func(writer *bits.EBSPWriter, values ...uint) {
+		for _, value := range values {
+			writer.WriteExpGolomb(value)
+		}
+	}
+	for field := range uint(2 * frameCount) {
+		addUnit(9, func(writer *bits.EBSPWriter) { writer.Write(0, 3) })
+		header := uint(0x61)
+		if field%(2*gopLength) == 0 {
+			header = 0x65
+			addUnit(0x67, func(writer *bits.EBSPWriter) {
+				writer.Write(77<<16|30, 24)
+				writeCodes(writer, 0, numberBits-4, 2, 1) // The ID, the size of frame_num, the order type and the reference count.
+				writer.Write(0, 1)
+				writeCodes(writer, barCount-1, 0)
+				writer.Write(0b0010_1_0000_1, 10) // Fields, and a VUI with only the timing.
+				writer.Write(1, 32)
+				writer.Write(50, 32)
+				writer.Write(0b1_0000, 5)
+			})
+			addUnit(0x68, func(writer *bits.EBSPWriter) { writer.Write(0b11_00_111_000_111_000, 16) })
+		}
+		addUnit(header, func(writer *bits.EBSPWriter) {
+			writeCodes(writer, 0, 7, 0) // An I slice.
+			if writer.Write(field/2%gopLength<<2|2|field%2, numberBits+2); header == 0x65 {
+				writeCodes(writer, field/2%256)
+				writer.Write(0, 1)
+			}
+			writer.Write(0b0_1, 2)
+			for bar := range uint(barCount) {
+				writeCodes(writer, 25) // I_PCM
+				writer.StuffByteWithZeros()
+				for _, sample := range slices.Concat(slices.Repeat([]uint{16 + 219*(field/2>>bar&1)}, 128),
+					slices.Repeat([]uint{16}, 128), slices.Repeat([]uint{128}, 128)) {
+					writer.Write(sample, 8)
+				}
+			}
+		})
+	}
+	return stream
+}
+
+// editVideoPackets calls edit with the number and the transport packet of each PES header of the first stream.
+func editVideoPackets(data []byte, edit func(number int, packet, header []byte)) []byte {
+	number := 0
+	for packet := range slices.Chunk(data, 188) {
+		if position := bytes.Index(packet, []byte{0, 0, 1, 0xE0}); position >= 0 && packet[1]&0x40 != 0 {
+			edit(number, packet, packet[position:])
+			number++
+		}
+	}
+	return data
+}
+
+// removeTimestamps replaces the timestamps of a PES header with stuffing.
+func removeTimestamps(header []byte) {
+	header[7] = 0
+	copy(header[9:], bytes.Repeat([]byte{0xFF}, int(header[8])))
+}
+
+// drawMPEGSource returns a transport or program stream of the test signal, with faults that recordings have.
+func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
+	codec := drawElement(random, h264Codec, h264Codec, videoCodecs[3], videoCodecs[4])
+	source := signal{extension: drawElement(random, "ts", "ts", "ts", "m2ts"), frameRate: drawElement(random, broadcastFrameRates...)}
+	audio := drawElement(random, "aac", "aac -mpegts_flags latm", "ac3", "eac3", "mp2", "libmp3lame", "dca -strict -2")
+	variant := drawElement(random, codec.variants...)
+	if codec.options == videoCodecs[4].options && random.IntN(2) == 0 {
+		source.extension, audio = drawElement(random, "vob", "mpg"), drawElement(random, "ac3", "mp2")
+	} else if source.extension == "m2ts" {
+		audio = drawElement(random, "ac3", "eac3", "pcm_bluray", "dca -strict -2")
+	}
+	if codec.options == h264Codec.options && random.IntN(3) == 0 {
+		variant += " -flags +ildct+ilme"
+	}
+	if audio != "pcm_bluray" {
+		source.sampleRate = drawElement(random, 48000, 48000, 44100)
+	}
+	if source.extension == "ts" && random.IntN(4) == 0 {
+		audio += " -map 0 -map 1 -map 1 -program st=0:st=1 -program st=2"
+	}
+	options := fmt.Sprint(codec.options, " ", variant, " -g ", drawElement(random, 1, 3+random.IntN(12), 15+random.IntN(100)), " -c:a ", audio)
+	generate := func(offset float64) []byte {
+		source.options = fmt.Sprint(options, " -output_ts_offset ", offset)
+		t.Logf("%+v", source)
+		return source.generateSource(t)
+	}
+	const secondsBeforeWraparound = 95439
+	data := generate(drawElement(random, 0, 1000*random.Float64(), secondsBeforeWraparound))
+	fault := drawElement(random, "", "", "join", "join", "cut", "loss", "noise", "outlier", "untimed")
+	t.Log("fault:", fault)
+	switch position := len(data) * (20 + random.IntN(60)) / 100 / (188 * 192) * (188 * 192); fault {
+	case "join":
+		data = append(data, generate(drawElement(random, 0, 5000.123))...)
+	case "cut":
+		data = data[position/2:]
+	case "loss":
+		data = slices.Delete(data, position, position+drawElement(random, 188, 192, 1880, 77))
+	case "noise":
+		for range 4 {
+			data[position+random.IntN(len(data)-position)] ^= 0x10
+		}
+	case "outlier", "untimed":
+		edited := 20 + random.IntN(100)
+		editVideoPackets(data, func(number int, _, header []byte) {
+			if number == edited && fault == "outlier" && source.extension == "ts" {
+				header[10] ^= 0x20
+			} else if number == edited && source.extension == "ts" {
+				removeTimestamps(header)
+			}
+		})
+	}
+	return data
+}
+
+func TestRandomAccessByPacketIndexMatchesSeeks(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*differentialSeedCount/2; seed++ {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 5))
+			probeTitle(t, drawMPEGSource(t, random)).requireSameOutput(t, random)
+		})
+	}
+}
+
+func generateFieldSource(t *testing.T, isSecondFieldTimed bool) []byte {
+	data := generateFile(t, "ts", "-i %s -c copy -bsf:v setts=ts=N*1800", writeTemporaryFile(t, "fields.h264", generateFieldStream(150)))
+	return editVideoPackets(data, func(number int, _, header []byte) {
+		if number%2 == 1 && !isSecondFieldTimed {
+			removeTimestamps(header)
+		}
+	})
+}
+
+func TestRandomAccessToFieldsByPacketIndexMatchesSeeks(t *testing.T) {
+	t.Parallel()
+	film := signal{extension: "m2v", frameRate: 24, options: mpeg2Options + "-an"}.generateSource(t)
+	film = mergeMatroska(t, "%s", writeTemporaryFile(t, "film.m2v", addPulldownFlags(film, 50)))
+	for name, data := range map[string][]byte{
+		"timed fields": generateFieldSource(t, true), "untimed second fields": generateFieldSource(t, false),
+		"pulldown": generateFile(t, "ts", "-i %s -c copy", writeTemporaryFile(t, "film.mkv", film)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, data)
+			title.requireIndexedJobs(t)
+			title.requireSameOutput(t, rand.New(rand.NewPCG(0, 0)))
+		})
+	}
+}
+
+// requireIndexedJobs requires that the packet index covers every job, and yields its frames.
+func (title *testTitle) requireIndexedJobs(t *testing.T) {
+	t.Helper()
+	data, err := reader.DecodeTitleData(title.Manifest)
+	require.NoError(t, err)
+	for _, stream := range data.Description.ListMediaStreams() {
+		excerpt, err := data.MPEG.FindExcerpt((*container.Pages)(&title.IndexPages).LoadPage,
+			media.TimeRange{Stream: stream, Start: stream.Start, End: stream.End})
+		require.NoError(t, err)
+		require.NotNil(t, excerpt, stream.Codec)
+	}
+	for _, track := range title.Manifest.Tracks {
+		title.encodeTrack(t, track.Track, 1)
+	}
+	require.Empty(t, title.warnings.String())
+}
+
+func TestIndexedMPEGStreamPlaysPastAMissingChunk(t *testing.T) {
+	t.Parallel()
+	for extension, options := range map[string]string{
+		"ts": x264Options + " -c:a aac", "m2ts": x265Options + " -c:a pcm_bluray", "vob": "-c:v mpeg2video -bf 2 -c:a ac3",
+	} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			title := probeTitle(t, generateFile(t, extension,
+				"-f lavfi -i testsrc2=s=96x64:d=24,noise=alls=60:allf=t -f lavfi -i sine=d=24:r=48000 %s -g 25 -b:v 2M", options))
+			tracks, expected := []segment.Track{segment.Track360p, firstAudioTrack}, map[segment.Track][]byte{}
+			for _, track := range tracks {
+				expected[track] = title.encodeWithInit(t, track, 9)
+			}
+			title.loseMiddleChunk()
+			for _, track := range tracks {
+				require.True(t, bytes.Equal(expected[track], title.encodeWithInit(t, track, 9)), track)
+				_, err := title.encodeRun(t, track, 5, 7)
+				require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+			}
+		})
+	}
+}
