@@ -98,6 +98,23 @@ func TestIndexPassReadsEachByteOnceAndKeepsTheOutput(t *testing.T) {
 	}
 }
 
+func TestIndexPassReadsLittleForJumpsAndStrayPackets(t *testing.T) {
+	t.Parallel()
+	const partCount, partSeconds, packetBytes = 12, 40, 188
+	data := bytes.Repeat(generateLargeSource(t, "ts", "", partSeconds), partCount)
+	// A transmission error has changed the PID of one packet that starts a frame.
+	for packet := range slices.Chunk(data[(20<<20)/packetBytes*packetBytes:], packetBytes) {
+		if string(packet[1:3]) == "\x41\x00" {
+			packet[1] = 0x45
+			break
+		}
+	}
+	file, countReadBytes := openArchivedFile(t, archive.Config{Location: filepath.Dir(writeTemporaryFile(t, "a.ts", data))}, "a.ts")
+	result := newTestTitle(t, nil).runIndexPass(t.Context(), t, file)
+	require.InDelta(t, partCount*partSeconds, result.Probe.Manifest.Duration.Seconds(), 1)
+	require.Less(t, countReadBytes()/float64(file.Size()), 1.75)
+}
+
 // requireRanges allows for the bytes of one packet, which a scan can skip in a file without a stored form.
 func requireRanges(t *testing.T, expected []source.Range, result encoder.IndexResult) {
 	require.Len(t, result.DamagedRanges, len(expected), result.Detail)

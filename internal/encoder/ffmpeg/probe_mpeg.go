@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -40,8 +41,8 @@ func (p *titleProbe) scanMPEG(ctx context.Context) error {
 		}
 		for _, late := range lateStreams {
 			section := layout.FindSection(p.source, late.StartOffset, 0, 0)
-			err := probe.AddLateStream(ctx, p.runner, p.data.Description, late.ID, section.Source, late.StartOffset,
-				section.TimestampOffset)
+			start := io.NewSectionReader(section.Source, 0, min(section.Source.Size(), late.MaxAnalysisBytes))
+			err := probe.AddLateStream(ctx, p.runner, p.data.Description, late.ID, start, late.StartOffset, section.TimestampOffset)
 			if err != nil {
 				return err
 			}

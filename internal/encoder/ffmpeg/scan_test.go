@@ -220,7 +220,8 @@ func TestScanTimesTheFramesOfAProgramStreamAsJobsDo(t *testing.T) {
 		times := facts.Survey.ListFrameTimes(title.Layout)
 		require.Len(t, times, frameCount)
 		for index, sample := range excerpt.Samples {
-			require.InDelta(t, excerpt.Timescale.ConvertToDuration(sample.PTS), times[index], float64(time.Second/90_000), "frame %d", index)
+			expected := excerpt.Timescale.ConvertToDuration(sample.PTS)
+			require.InDelta(t, expected, times[index], float64(time.Second/90_000), "frame %d", index)
 		}
 	}
 }

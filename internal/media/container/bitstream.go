@@ -60,7 +60,8 @@ func listSPSUnits(codec string, configuration, prefix []byte) (units [][]byte, i
 }
 
 func isSPS(codec string, unit []byte) bool {
-	return codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS || codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS
+	return codec == "h264" && avc.GetNaluType(unit[0]) == avc.NALU_SPS ||
+		codec == "hevc" && hevc.GetNaluType(unit[0]) == hevc.NALU_SPS
 }
 
 // sizeHeader locates the bytes of a keyframe that state its size and are otherwise constant. They follow one of signatures.

@@ -33,7 +33,9 @@ type findings struct {
 
 // ApplyRecords adds the findings of records to data, and reports whether one of them was new. The records can overlap,
 // but must hold all findings from media time 0 on. loadPage is that of the whole title.
-func ApplyRecords(data *reader.TitleData, records []encoder.ScanRecord, loadPage container.PageLoader) (hasChanged bool, _ error) {
+func ApplyRecords(
+	data *reader.TitleData, records []encoder.ScanRecord, loadPage container.PageLoader,
+) (hasChanged bool, _ error) {
 	merged := map[int]*mergedFindings{}
 	for _, record := range records {
 		var found findings

@@ -20,6 +20,8 @@ const maxVideoSearchBytes = 1 << 30
 type LateStream struct {
 	// ID and StartOffset are those of media.Stream.
 	ID, StartOffset int64
+	// MaxAnalysisBytes bounds the read that describes it, because a transmission error can give one packet any ID.
+	MaxAnalysisBytes int64
 }
 
 func newLayoutSearch(source *io.SectionReader, description *media.Description) *search {
@@ -62,9 +64,16 @@ func ScanLayout(
 	}
 	layout = Layout{Spans: s.spans, Checkpoints: s.listCheckpoints(bounds)}
 	sampledIDs = slices.Sorted(maps.Keys(s.firstOffsets))
-	lateIDs := slices.DeleteFunc(slices.Clone(sampledIDs), description.IsStreamKnown)
+	// The bytes of a picture can look like a header, unless a survey has followed the packets.
+	lateIDs := slices.DeleteFunc(slices.Clone(sampledIDs), func(id int64) bool {
+		return description.IsStreamKnown(id) || survey != nil && survey.streams[id] == nil
+	})
 	for _, id := range lateIDs[:min(len(lateIDs), maxLateStreamCount)] {
-		late := LateStream{ID: id}
+		late := LateStream{ID: id, MaxAnalysisBytes: container.ReadBudgetBytes}
+		isVideo := func(listed media.ListedStream) bool { return listed.ID == id && listed.Type == "video" }
+		if description.Video == nil && (!s.isTransport || slices.ContainsFunc(description.Listed, isVideo)) {
+			late.MaxAnalysisBytes = source.Size() // The second slide can follow much later.
+		}
 		if late.StartOffset, err = s.findStreamStart(id); err != nil {
 			return layout, nil, nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -174,7 +175,7 @@ func (s *search) bisectRange(low, high header, isOutlier bool) error {
 	size, isSurveyed := high.offset-low.offset, s.survey != nil
 	if isSurveyed && !s.survey.hasIrregularHeader(low.offset, high.offset) {
 		return nil
-	} else if size <= scanBytes || isSurveyed && size <= maxInterleaveBytes {
+	} else if size <= scanBytes || isSurveyed && size <= container.ReadBudgetBytes/intervalCount+scanBytes {
 		return s.scanRange(low, high)
 	}
 	actual, expected := measureDistance(low, high), s.estimateDistance(low, high)
@@ -183,7 +184,11 @@ func (s *search) bisectRange(low, high header, isOutlier bool) error {
 		return nil
 	}
 	s.bisectionCount++
-	headers, err := s.searchHeaders(low.offset+size/2, searchBytes)
+	middle := low.offset + size/2
+	if isSurveyed {
+		middle = s.selectSplit(low.offset, high.offset)
+	}
+	headers, err := s.searchHeaders(middle, searchBytes)
 	switch {
 	case len(headers) == 0 && err == nil && isSurveyed && size <= container.ReadBudgetBytes:
 		return s.scanRange(low, high)
@@ -197,6 +202,18 @@ func (s *search) bisectRange(low, high header, isOutlier bool) error {
 		return err
 	}
 	return s.bisectRange(headers[0], high, isOutlier && !isFirstWorse)
+}
+
+// selectSplit returns an offset between start and end, just before or after the first block with an irregular header.
+func (s *search) selectSplit(start, end int64) int64 {
+	block := start / scanBytes
+	block += int64(sort.Search(int(end/scanBytes-block), func(index int) bool {
+		return s.survey.hasIrregularHeader(start, (block+int64(index))*scanBytes)
+	}))
+	if offset := (block - 1) * scanBytes; offset > start+scanBytes {
+		return offset
+	}
+	return min((block+1)*scanBytes, end-scanBytes)
 }
 
 // scanRange adds a span for each jump after low, up to and including high.
