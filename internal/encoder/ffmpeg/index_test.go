@@ -100,7 +100,7 @@ func TestIndexPassReadsEachByteOnceAndKeepsTheOutput(t *testing.T) {
 
 func TestIndexPassReadsLittleForJumpsAndStrayPackets(t *testing.T) {
 	t.Parallel()
-	const partCount, partSeconds, packetBytes = 12, 40, 188
+	const partCount, partSeconds, packetBytes = 3, 160, 188
 	data := bytes.Repeat(generateLargeSource(t, "ts", "", partSeconds), partCount)
 	// A transmission error has changed the PID of one packet that starts a frame.
 	for packet := range slices.Chunk(data[(20<<20)/packetBytes*packetBytes:], packetBytes) {
