@@ -18,8 +18,8 @@ const (
 	maxIndexedBytes = 128 << 20
 	// maxWarmedTitleCount limits the slow titles whose warming is measured.
 	maxWarmedTitleCount = 3
-	// onboardRequestCount requests, one after the other, onboard a title of GCM chunks in S3.
-	onboardRequestCount = 9
+	// A title of GCM chunks in S3 takes onboardRequestCount requests in onboardRoundTripCount round trips.
+	onboardRequestCount, onboardRoundTripCount = 13, 10
 	// onboardParallelism is the default of "onboard --parallel-titles".
 	onboardParallelism = 16
 )
@@ -32,7 +32,6 @@ type Step struct {
 	// Seconds is the elapsed time. In the sums of a Sample, it is that of one title at a time.
 	Seconds            float64 `json:"time_s"`
 	SourceRequestCount float64 `json:"source_request_count"`
-	SourceBytes        float64 `json:"source_bytes"`
 }
 
 // Preparation holds the steps from an archive of chunks to one that is indexed, and whose slow titles are warm.
@@ -47,14 +46,13 @@ func (s *Step) addTitle(used usage, factor float64) {
 	s.TitleCount++
 	s.Seconds += factor * used.elapsedSeconds
 	s.SourceRequestCount += factor * used.sourceRequestCount
-	s.SourceBytes += factor * used.sourceBytes
 }
 
 // scale returns the work for factor times as many titles, parallelism at a time.
 func (s Step) scale(factor float64, parallelism int) Step {
 	return Step{
 		TitleCount: factor * s.TitleCount, Seconds: factor * s.Seconds / float64(parallelism),
-		SourceRequestCount: factor * s.SourceRequestCount, SourceBytes: factor * s.SourceBytes,
+		SourceRequestCount: factor * s.SourceRequestCount,
 	}
 }
 
@@ -77,10 +75,13 @@ func (s *Sample) addPreparation(ctx context.Context, title *probedTitle) error {
 	if err != nil {
 		return err
 	}
-	pass.elapsedSeconds, pass.sourceRequestCount = pass.elapsedSeconds+timing.elapsedSeconds, pass.sourceRequestCount+timing.sourceRequestCount
+	pass.elapsedSeconds += timing.elapsedSeconds
+	pass.sourceRequestCount += timing.sourceRequestCount
 	s.indexing.addTitle(pass, 1)
 	if sealed.IsManifestName(title.name) {
-		s.onboarding.addTitle(usage{elapsedSeconds: title.probeUsage.latency.Seconds(), sourceRequestCount: 1}, onboardRequestCount)
+		s.onboarding.addTitle(usage{
+			elapsedSeconds: onboardRoundTripCount * title.probeUsage.latency.Seconds(), sourceRequestCount: onboardRequestCount,
+		}, 1)
 	}
 	if !record.IsSlow() {
 		return nil
@@ -93,8 +94,7 @@ func (s *Sample) addPreparation(ctx context.Context, title *probedTitle) error {
 		return err
 	}
 	// Each track is read by another worker. Reads overlap the encodes.
-	used.elapsedSeconds = used.cpuSeconds
-	used.sourceBytes, used.sourceRequestCount = float64(len(tracks))*used.sourceBytes, float64(len(tracks))*used.sourceRequestCount
+	used.elapsedSeconds, used.sourceRequestCount = used.cpuSeconds, float64(len(tracks))*used.sourceRequestCount
 	s.warming.addTitle(used, title.probe.Manifest.Duration.Seconds()/max(used.mediaSeconds, 1))
 	return nil
 }
@@ -114,7 +114,6 @@ func (t *probedTitle) measureIndexPass(ctx context.Context) (usage, error) {
 				remainder = usage{
 					elapsedSeconds:     ratio * (current.elapsedSeconds - first.elapsedSeconds),
 					sourceRequestCount: ratio * (current.sourceRequestCount - first.sourceRequestCount),
-					sourceBytes:        ratio * (current.sourceBytes - first.sourceBytes),
 				}
 				return errEnoughBytes
 			}
@@ -127,7 +126,6 @@ func (t *probedTitle) measureIndexPass(ctx context.Context) (usage, error) {
 	})
 	used.elapsedSeconds += remainder.elapsedSeconds
 	used.sourceRequestCount += remainder.sourceRequestCount
-	used.sourceBytes += remainder.sourceBytes
 	return used, err
 }
 

@@ -103,6 +103,16 @@ func PreferFewRequests(ctx context.Context) context.Context {
 // PrefersFewRequests reports whether ctx derives from a result of PreferFewRequests.
 func PrefersFewRequests(ctx context.Context) bool { return ctx.Value(fewRequestsKey{}) != nil }
 
+type pipelinedKey struct{}
+
+// MarkPipelined returns a context whose caller overlaps its own reads, so that none is divided into parallel requests.
+func MarkPipelined(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pipelinedKey{}, true)
+}
+
+// IsPipelined reports whether ctx derives from a result of MarkPipelined.
+func IsPipelined(ctx context.Context) bool { return ctx.Value(pipelinedKey{}) != nil }
+
 type readAheadKey struct{}
 
 // LimitReadAhead returns a context whose reads load at most maxBytes beyond what they need, unless they are within a ReadPlan

@@ -8,3 +8,5 @@
   minute. A title whose version changes is planned again.
 - **Cost:** without workers, `warm` of an unprobed title waits, and prints the cause every 10 s.
 - **Test:** `TestPlanWaitsForAProbeWhileTheClusterIsBusy` and `TestReplacedTitleIsPlannedAgain` in internal/warm.
+  Since `warm` is a [job](../jobs.md), they are `TestJobRetriesABusyClusterWithoutALimitAndOtherFailuresForAMinute` and
+  `TestJobFollowsATitleThatIsReplacedDuringItsPass` in internal/gateway/httpapi.

@@ -20,6 +20,8 @@ one that exists: `TestDirectoryThatAnEmptyLocationLacksIsReadable`.
 A disk that was unmounted before the gateway started is recognized by the store's [log of mounts](unmounted-disk-counts-as-deletion.md), which
 gateways cache: `TestGatewayThatStartsWithoutARecordedMountReportsIt` in e2e.
 
-**Open.** Such a disk still passes if no title was ever requested from it, because it looks like any new directory. Failing every
+Such a disk still passed if no title was ever requested from it, because it looks like any new directory. Failing every
 directory that has never held a file was tried and undone: a tester (a model) showed that one empty directory made `warm` retry for 60 s and exit with 1.
-`TestWarmListingFailsForADiskThatWasNeverMounted` is expected to fail.
+
+**Closed** by [jobs](../jobs.md): an empty directory is a failed result at once, without retries, and its detail names `--exclude`, as in `onboard`.
+`TestWarmListingFailsForADiskThatWasNeverMounted` is an ordinary test. The walk and its tests are now in internal/gateway/jobs.

@@ -7,7 +7,7 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-// CountingStore counts the bytes that are read from a Store, and the requests for them.
+// CountingStore counts the bytes that are read from a Store, and the requests that S3 takes for them.
 type CountingStore struct {
 	Store
 	ReadBytes, ReadCount atomic.Int64
@@ -15,7 +15,7 @@ type CountingStore struct {
 
 // ReadRange implements Store.
 func (s *CountingStore) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
-	s.ReadCount.Add(1)
+	s.ReadCount.Add(int64(countRanges(ctx, len(buffer))))
 	err := s.Store.ReadRange(ctx, object, buffer, offset)
 	if err == nil {
 		s.ReadBytes.Add(int64(len(buffer)))

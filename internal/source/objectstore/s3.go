@@ -85,9 +85,17 @@ func (s *s3Store) ReadHead(ctx context.Context, name string, maxBytes int64) (Ob
 	return result.object, result.head, err
 }
 
+// countRanges returns the number of requests for a read of byteCount bytes.
+func countRanges(ctx context.Context, byteCount int) int {
+	if source.IsPipelined(ctx) {
+		return 1
+	}
+	return min(max(byteCount/minRangeBytes, 1), maxParallelRanges)
+}
+
 func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
 	var requests errgroup.Group
-	count := min(max(len(buffer)/minRangeBytes, 1), maxParallelRanges)
+	count := countRanges(ctx, len(buffer))
 	for index := range count {
 		start, end := len(buffer)*index/count, len(buffer)*(index+1)/count
 		requests.Go(func() error { return s.fetchRange(ctx, object, buffer[start:end], offset+int64(start)) })

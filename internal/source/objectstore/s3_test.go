@@ -21,6 +21,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/s3test"
+	"github.com/dimora/playhead/internal/source/sequential"
 )
 
 // TestMain sends every request for a host other than loopback to a proxy that refuses it and fails the run.
@@ -235,6 +236,19 @@ func TestRotatedProfileFilesAreReadAgain(t *testing.T) {
 			require.Regexp(t, step.expected, authorization.Load(), variable)
 		}
 	}
+}
+
+func TestPieceOfASequentialPassTakesOneRequest(t *testing.T) {
+	var requestCount atomic.Int32
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		http.ServeContent(writer, request, "film.mp4", time.Unix(1e9, 0), bytes.NewReader(make([]byte, sequential.PieceBytes)))
+	})
+	ctx, pass := sequential.Start(t.Context())
+	defer pass.Close()
+	_, err := ReadBytes(ctx, openMockStore(t), Object{Name: "film.mp4"}, 0, sequential.PieceBytes)
+	require.NoError(t, err)
+	require.Less(t, int(requestCount.Load()), maxParallelRanges, "one, and its hedge if it is slow")
 }
 
 func TestLargeReadIsParallelAndHedgesAStalledBody(t *testing.T) {

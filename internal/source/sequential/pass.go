@@ -103,7 +103,7 @@ type passKey struct{}
 // One that lies over a piece behind the furthest is an ordinary read. The caller must Close the pass.
 func Start(ctx context.Context) (context.Context, *Pass) {
 	pass := &Pass{stop: func() {}}
-	pass.ctx, pass.cancel = context.WithCancel(ctx)
+	pass.ctx, pass.cancel = context.WithCancel(source.MarkPipelined(ctx))
 	return context.WithValue(pass.ctx, passKey{}, pass), pass
 }
 
