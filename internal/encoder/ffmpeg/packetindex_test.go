@@ -23,7 +23,7 @@ import (
 func (title *testTitle) removePacketIndex(t testing.TB) *testTitle {
 	data, err := reader.DecodeTitleData(title.Manifest)
 	require.NoError(t, err)
-	data.MPEG = nil
+	data.MPEG, data.MXF = nil, nil
 	for index := range data.Passages {
 		data.Passages[index].Data.MPEG = nil
 	}
@@ -222,6 +222,27 @@ func TestRandomAccessToFieldsByPacketIndexMatchesSeeks(t *testing.T) {
 	}
 }
 
+func TestRandomAccessToMXFByPacketIndexMatchesSeeks(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*differentialSeedCount/4; seed++ {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 6))
+			source := signal{extension: "mxf", frameRate: drawElement(random, broadcastFrameRates...), options: fmt.Sprint(
+				"-c:v mpeg2video -q:v 3 ", drawElement(random, videoCodecs[4].variants...), " -g ", drawElement(random, 1, 12, 15, 70),
+				drawElement(random, "", " -pix_fmt yuv422p -colorspace bt709 -aspect 16:9", " -flags +cgop -sc_threshold 1000000000"),
+				" -c:a ", drawElement(random, "pcm_s16le", "pcm_s24le"), drawElement(random, "", " -ac 6", " -ac 1 -map 0 -map 1 -map 1"))}
+			t.Logf("%+v", source)
+			title := probeTitle(t, source.generateSource(t))
+			data, err := reader.DecodeTitleData(title.Manifest)
+			require.NoError(t, err)
+			require.Len(t, data.MXF, len(data.Description.ListMediaStreams()))
+			title.requireSameOutput(t, random)
+			require.Empty(t, title.warnings.String())
+		})
+	}
+}
+
 // requireIndexedJobs requires that the packet index covers every job, and yields its frames.
 func (title *testTitle) requireIndexedJobs(t *testing.T) {
 	t.Helper()
@@ -239,15 +260,17 @@ func (title *testTitle) requireIndexedJobs(t *testing.T) {
 	require.Empty(t, title.warnings.String())
 }
 
-func TestIndexedMPEGStreamPlaysPastAMissingChunk(t *testing.T) {
+func TestIndexedTitlePlaysPastAMissingChunk(t *testing.T) {
 	t.Parallel()
 	for extension, options := range map[string]string{
 		"ts": x264Options + " -c:a aac", "m2ts": x265Options + " -c:a pcm_bluray", "vob": "-c:v mpeg2video -bf 2 -c:a ac3",
+		"mxf": "-c:v mpeg2video -bf 2 -c:a pcm_s24le",
 	} {
 		t.Run(extension, func(t *testing.T) {
 			t.Parallel()
 			title := probeTitle(t, generateFile(t, extension,
 				"-f lavfi -i testsrc2=s=96x64:d=24,noise=alls=60:allf=t -f lavfi -i sine=d=24:r=48000 %s -g 25 -b:v 2M", options))
+			title.threadCount = 1
 			tracks, expected := []segment.Track{segment.Track360p, firstAudioTrack}, map[segment.Track][]byte{}
 			for _, track := range tracks {
 				expected[track] = title.encodeWithInit(t, track, 9)

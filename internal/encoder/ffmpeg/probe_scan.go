@@ -118,6 +118,6 @@ func (p *titleProbe) inspectPackets(ctx context.Context) error {
 		}
 	}
 	p.data.IsComplete = p.readsEveryPacket || p.isSmall() // Live Matroska still plays past a missing chunk.
-	p.data.MPEG = p.facts.BuildMPEGIndex(&p.data, p.file.Size(), &p.pages)
+	p.facts.AddPacketIndex(&p.data, p.file.Size(), &p.pages)
 	return p.facts.Complete(ctx, title, p.source)
 }

@@ -92,6 +92,8 @@ func (r *Reader) listDemultiplexers(timeRange media.TimeRange) []inputBuilder {
 		return nil
 	case r.Data.GetIndex().HasStream(timeRange.Stream.Index):
 		return []inputBuilder{r.BuildIndexedInput}
+	case len(r.Data.MXF) > 0:
+		return []inputBuilder{r.buildMXFInput}
 	case isVideo && mpeg.CanDemultiplexVideo(description):
 		return []inputBuilder{r.buildProgramStreamInput}
 	case isVideo && mpeg.HasHEVCVideo(description):
@@ -105,6 +107,15 @@ func (r *Reader) listDemultiplexers(timeRange media.TimeRange) []inputBuilder {
 	default:
 		return []inputBuilder{r.buildTransportInput}
 	}
+}
+
+func (r *Reader) buildMXFInput(timeRange media.TimeRange) (input.Input, error) {
+	reader := container.NewReader(r.OpenSource())
+	excerpt, err := r.Data.MXF.FindExcerpt(reader, r.LoadPage, r.Data.Description.Video, timeRange)
+	if excerpt == nil {
+		return input.Input{}, cmp.Or(err, errNotIndexed)
+	}
+	return input.NewExcerptInput(excerpt, reader, timeRange, KeepEveryPacket), nil
 }
 
 // buildTransportInput returns an input that pipes the packets that r.Data.MPEG locates, as a transport stream.

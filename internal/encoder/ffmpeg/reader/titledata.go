@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -61,7 +62,8 @@ type TitleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	mpeg.Layout
-	// MPEG is set by a complete probe of a transport or program stream.
+	// MPEG and MXF are set by a complete probe of such a source.
+	MXF  mxf.Index  `json:",omitempty" output:"-"`
 	MPEG mpeg.Index `json:",omitempty" output:"-"`
 	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
 	EditedVideo *mp4.EditedVideo `json:",omitempty"`

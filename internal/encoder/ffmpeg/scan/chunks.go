@@ -38,7 +38,15 @@ func (s *scanner) scanChunks() (err error) {
 	if s.Data.Description.Format == "avi" {
 		err = avi.ScanVideo(s.reader, s.video.Index, c.visitChunk, s.markMalformed)
 	} else {
-		err = mxf.ScanVideo(s.reader, func(payload source.Range) error { return c.visitChunk(payload, false) }, s.markMalformed)
+		err = mxf.ScanEssence(s.reader, source.Range{End: s.reader.Size()}, func(element mxf.Element) error {
+			if err := s.essence.AddElement(s.reader, element); err != nil || !element.IsPicture {
+				return err
+			}
+			return c.visitChunk(element.Range, false)
+		}, func(gap source.Range) {
+			s.essence.HasGap = true
+			s.markMalformed(gap)
+		})
 	}
 	if err != nil || c.splitter == nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -34,6 +35,7 @@ type Facts struct {
 	frames   []timestamp
 	captions captionVisitor
 	blocks   *matroska.Survey
+	essence  *mxf.Survey
 }
 
 // timestamp is in the ticks of the container.
@@ -63,7 +65,7 @@ func (t Title) ScanAll(ctx context.Context, content *Content, passages *matroska
 
 // addVisitors returns the facts that the packets of s fill in.
 func (s *scanner) addVisitors() *Facts {
-	facts := &Facts{Survey: s.survey, captions: s.addCaptionVisitor(), blocks: s.addBlockVisitor()}
+	facts := &Facts{Survey: s.survey, essence: &s.essence, captions: s.addCaptionVisitor(), blocks: s.addBlockVisitor()}
 	if s.video == nil {
 		return facts
 	}

@@ -3,14 +3,13 @@ package scan
 import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/inheritance"
 )
 
-// BuildMPEGIndex returns nil unless the source of data, which has size bytes, is a transport or program stream.
-func (f *Facts) BuildMPEGIndex(data *reader.TitleData, size int64, pages *container.Pages) mpeg.Index {
-	if f.Survey == nil {
-		return nil
+// AddPacketIndex sets data.MPEG or data.MXF, if the source, which has size bytes, has that container.
+func (f *Facts) AddPacketIndex(data *reader.TitleData, size int64, pages *container.Pages) {
+	if data.MXF = f.essence.BuildIndex(data.Description, pages); f.Survey == nil {
+		return
 	}
 	var configuration []byte
 	if f.sets != nil {
@@ -18,5 +17,5 @@ func (f *Facts) BuildMPEGIndex(data *reader.TitleData, size int64, pages *contai
 			configuration = append(append(configuration, "\x00"+inheritance.StartCode...), set...)
 		}
 	}
-	return f.Survey.BuildIndex(data.Description, data.Layout, size, configuration, pages)
+	data.MPEG = f.Survey.BuildIndex(data.Description, data.Layout, size, configuration, pages)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -59,6 +60,7 @@ type scanner struct {
 	mp4Index mp4.Index
 	index    container.Index
 	survey   *mpeg.Survey
+	essence  mxf.Survey
 	visitors []func(*packet) error
 	current  packet
 	// videoTime is the Time of the latest video packet.

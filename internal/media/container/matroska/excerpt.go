@@ -19,8 +19,19 @@ func NewVideoExcerpt(codecID string, video *media.Video, samples []container.Sam
 
 // NewAudioExcerpt is NewVideoExcerpt for audio. configuration is empty if the codec has none.
 func NewAudioExcerpt(codecID string, configuration []byte, sampleRate int64, samples []container.Sample) *container.Excerpt {
-	settings := buildElement(idAudio, buildElement(idSamplingFrequency, buildInteger(int64(math.Float64bits(float64(sampleRate))))))
-	return newExcerpt(trackTypeAudio, codecID, append(settings, buildElement(idCodecConfiguration, configuration)...), samples)
+	settings := append(buildAudioSettings(sampleRate, nil), buildElement(idCodecConfiguration, configuration)...)
+	return newExcerpt(trackTypeAudio, codecID, settings, samples)
+}
+
+// NewPCMExcerpt is NewAudioExcerpt for little-endian integers.
+func NewPCMExcerpt(sampleRate, channelCount, bitDepth int64, samples []container.Sample) *container.Excerpt {
+	format := append(buildElement(idChannels, buildInteger(channelCount)), buildElement(idBitDepth, buildInteger(bitDepth))...)
+	return newExcerpt(trackTypeAudio, "A_PCM/INT/LIT", buildAudioSettings(sampleRate, format), samples)
+}
+
+func buildAudioSettings(sampleRate int64, format element) element {
+	rate := buildElement(idSamplingFrequency, buildInteger(int64(math.Float64bits(float64(sampleRate)))))
+	return buildElement(idAudio, append(rate, format...))
 }
 
 func newExcerpt(trackType int64, codecID string, settings element, samples []container.Sample) *container.Excerpt {

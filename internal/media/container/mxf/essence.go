@@ -3,6 +3,7 @@ package mxf
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/source"
@@ -12,6 +13,8 @@ const (
 	keyBytes = 16
 	// maxLengthBytes is the size of the longest BER length.
 	maxLengthBytes = 9
+	// soundItemType is byte 12 of the key of a sound element, other than that of D-10, which interleaves AES3 subframes.
+	soundItemType = 0x16
 )
 
 var (
@@ -22,8 +25,16 @@ var (
 	pictureItemTypes = []byte{0x05, 0x15, 0x18}
 )
 
-func isPictureKey(key []byte) bool {
-	return key[4] == 0x01 && key[5] == 0x02 && bytes.IndexByte(pictureItemTypes, key[12]) >= 0 &&
+// Element is the value of an essence element of picture or sound.
+type Element struct {
+	source.Range
+	KeyOffset   int64
+	TrackNumber uint32
+	IsPicture   bool
+}
+
+func isEssenceKey(key []byte) bool {
+	return key[4] == 0x01 && key[5] == 0x02 && (key[12] == soundItemType || bytes.IndexByte(pictureItemTypes, key[12]) >= 0) &&
 		(bytes.Equal(key[8:12], essenceInfixes[0]) || bytes.Equal(key[8:12], essenceInfixes[1]))
 }
 
@@ -40,10 +51,10 @@ func parseLength(data []byte) (length int64, size int) {
 	return int64(container.ParseUint(data[1:size])), size
 }
 
-// ScanVideo calls visit with the value of each picture element. Clip wrapping puts all frames into one.
-// After malformed bytes, it passes their range to visitGap, and resumes at the next picture element.
-func ScanVideo(reader *container.Reader, visit func(payload source.Range) error, visitGap func(source.Range)) error {
-	for offset := int64(0); offset+keyBytes < reader.Size(); {
+// ScanEssence calls visit with each element that starts in scanned. Clip wrapping puts all frames into one.
+// After malformed bytes, it passes their range to visitGap, and resumes at the next element.
+func ScanEssence(reader *container.Reader, scanned source.Range, visit func(Element) error, visitGap func(source.Range)) error {
+	for offset := scanned.Start; offset+keyBytes < scanned.End; {
 		data, err := reader.ReadAtMost(offset, keyBytes+maxLengthBytes)
 		if err != nil {
 			return err
@@ -51,12 +62,12 @@ func ScanVideo(reader *container.Reader, visit func(payload source.Range) error,
 		length, size := parseLength(data[keyBytes:])
 		value := source.Range{Start: offset + keyBytes + int64(size)}
 		if value.End = min(value.Start+length, reader.Size()); size == 0 || !bytes.HasPrefix(data, labelPrefix) {
-			value.End, err = reader.FindSignature(offset+1, reader.Size(), labelPrefix, keyBytes, isPictureKey)
+			value.End, err = reader.FindSignature(offset+1, reader.Size(), labelPrefix, keyBytes, isEssenceKey)
 			if offset > 0 && value.End < reader.Size() { // A run-in can precede the first partition.
 				visitGap(source.Range{Start: offset, End: value.End})
 			}
-		} else if isPictureKey(data) && value.Length() > 0 {
-			err = visit(value)
+		} else if isEssenceKey(data) && value.Length() > 0 {
+			err = visit(Element{value, offset, binary.BigEndian.Uint32(data[12:]), data[12] != soundItemType})
 		}
 		if offset = value.End; err != nil {
 			return err
