@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/archive"
@@ -28,6 +29,9 @@ func openArchivedFile(t testing.TB, config archive.Config, name string) (source.
 	config.Metrics = registry
 	catalog, err := archive.Open(config)
 	require.NoError(t, err)
+	if _, isBenchmark := t.(*testing.B); isBenchmark {
+		go memory.PaceCollector(t.Context(), catalog.CountCacheBytes) // As in a worker.
+	}
 	revision, err := catalog.GetRevision(t.Context(), name)
 	require.NoError(t, err)
 	file, err := catalog.Open(t.Context(), name, revision)

@@ -41,7 +41,7 @@ func NewSparseReader(source *io.SectionReader) *Reader {
 
 // NewHeaderReader is NewReader for the headers of consecutive packets, in a source whose reads cost little but their bytes.
 func NewHeaderReader(source *io.SectionReader) *Reader {
-	return &Reader{source: source, aheadBytes: 128}
+	return &Reader{source: source, aheadBytes: 48}
 }
 
 // Size returns the length of the source in bytes.

@@ -11,6 +11,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
+	"sync"
 )
 
 const (
@@ -105,7 +106,11 @@ func (k Key) NewKeystream(nonce []byte) Keystream {
 
 // Decrypt is Key.Decrypt.
 func (k Keystream) Decrypt(plaintext, ciphertext []byte, offset int64) {
-	counterBlock := k.initialCounter[:]
+	if len(ciphertext) <= maxShortBytes {
+		k.decryptShort(plaintext, ciphertext, offset)
+		return
+	}
+	counterBlock := slices.Clone(k.initialCounter[:])
 	counterBytes := counterBlock[aes.BlockSize-4:]
 	// GCM's counter wraps at 32 bits, whereas that of cipher.NewCTR carries.
 	counter, skippedBytes := binary.BigEndian.Uint32(counterBytes)+1+uint32(offset/aes.BlockSize), offset%aes.BlockSize
@@ -117,6 +122,24 @@ func (k Keystream) Decrypt(plaintext, ciphertext []byte, offset int64) {
 		stream.XORKeyStream(plaintext, ciphertext[:length])
 		plaintext, ciphertext = plaintext[length:], ciphertext[length:]
 	}
+}
+
+// maxShortBytes is the length up to which single blocks cost less than cipher.NewCTR, which copies the key schedule.
+const maxShortBytes = 256
+
+var shortKeystreams = sync.Pool{New: func() any { return new([maxShortBytes + 2*aes.BlockSize]byte) }}
+
+func (k Keystream) decryptShort(plaintext, ciphertext []byte, offset int64) {
+	stream, skippedBytes := shortKeystreams.Get().(*[maxShortBytes + 2*aes.BlockSize]byte), int(offset%aes.BlockSize)
+	counter := binary.BigEndian.Uint32(k.initialCounter[aes.BlockSize-4:]) + uint32(offset/aes.BlockSize)
+	for position := 0; position < skippedBytes+len(ciphertext); position += aes.BlockSize {
+		block := (*[aes.BlockSize]byte)(stream[position:])
+		*block, counter = k.initialCounter, counter+1
+		binary.BigEndian.PutUint32(block[aes.BlockSize-4:], counter)
+		k.block.Encrypt(block[:], block[:])
+	}
+	subtle.XORBytes(plaintext, ciphertext, stream[skippedBytes:])
+	shortKeystreams.Put(stream)
 }
 
 // computeTagMask returns the encrypted initial counter block, which is the tag of an empty message. nonce is not empty.

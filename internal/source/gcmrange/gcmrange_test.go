@@ -64,6 +64,12 @@ func TestCounterWrapsAt32Bits(t *testing.T) {
 		key.Decrypt(actual, actual, nonce, offset)
 		require.True(t, bytes.Equal(plaintext[offset:], actual))
 	}
+	actual, keystream := make([]byte, len(plaintext)), key.NewKeystream(nonce)
+	for offset, length := 0, 1; offset < len(actual); offset, length = offset+length, length%(maxShortBytes+20)+1 {
+		end := min(offset+length, len(actual))
+		keystream.Decrypt(actual[offset:end], data[offset:end], int64(offset))
+	}
+	require.True(t, bytes.Equal(plaintext, actual), "short ranges")
 }
 
 func BenchmarkChunk(b *testing.B) {
