@@ -27,7 +27,7 @@ The same comparison decides whether a version survives its index pass.
   does get a new version then, which refuses those segments: the old ones can be silent.
 - **Unfinished audits become one index pass.** c36299b had five kinds. Porting each to the new scans would have needed a mode in which any finding supersedes.
   The pass reads more than an audit of keyframe heads, but only if the store has segments of a kind that depended on an audit, and no record of that audit.
-  Its leases are no evidence: an audit that a job requested took its first lease after 30 s.
+  The test is conservative: a large file whose keyframes all repeat their parameter sets gets a pass too. Its leases are no evidence: an audit that a job requested took its first lease after 30 s.
 - **Embedded subtitles get new URLs** if any of their segments is stored. Their text conversion has changed, and a probe reads no cue. Searching the stored text for the
   old defects would have been a review. The video stays warm, because a subtitle version supplies the tracks.
 
@@ -47,7 +47,9 @@ plain, as age files and in chunks, 20 of them around 80 MB, and 17 other formats
 | Titles whose output is unchanged | All 167 kept their version, also through `playhead index` |
 | Titles whose output has changed | All 5 got a new one: jittered WebM, 7.1 PCM, slides with B-frames, ASF with B-frames, VOB with two audio streams |
 | Stored URLs with the same bytes | 1,501 of 1,501 |
-| First request for a title | Median 0.22 s, at most 1.6 s |
+| First request for a title | Median 0.22 to 0.27 s in three runs, at most 1.6 s |
+
+A 160 MiB MP4 with a parameter set between keyframes, whose packet audit c36299b had not finished, got a new version 1.0 s after its first request.
 
 ## What failed
 - The first comparison treated a callback in the Matroska index as a difference, and so superseded every Matroska title. It was the safe direction. Fields that JSON omits are now skipped.

@@ -93,8 +93,8 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		err = problem.Errorf(problem.SourceUnavailable, "the other workers cannot read the source: %s", err.Error())
 		failed.err = err
 	}
-	isReview := held.Track == segment.TrackManifest && index > 0
-	isPostponed := isReview && problem.GetCode(err) == problem.Busy // Viewers get the stored version meanwhile.
+	isUpgrade := held.Track == segment.TrackManifest && index > 0
+	isPostponed := isUpgrade && problem.GetCode(err) == problem.Busy // Viewers get the stored version meanwhile.
 	if problem.GetCode(err) == problem.SourceDamaged {
 		t.damages.addDamage(damage{held.Title.ID, held.Title.Key(held.Track, index), err, t.now})
 	} else if !isPostponed && (held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone()) {

@@ -29,7 +29,7 @@ func (j *job) isStalled() bool {
 	return j.isBlocked && j.readTime >= max(stallTime, j.busyTime) && (j.Track.Kind() != segment.KindMetadata || j.Slack < 0)
 }
 
-// mayReadWholeSource is true for a review, and for the probe after a superseded version.
+// mayReadWholeSource is true for an upgrade, and for the probe after a superseded version.
 func (j *job) mayReadWholeSource() bool {
 	return j.Track == segment.TrackManifest && (j.nextIndex > 0 || !j.Title.Generation.IsFirst())
 }
