@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // removePacketIndex returns title as it plays before its index pass, with the same description.
@@ -283,4 +284,55 @@ func TestIndexedTitlePlaysPastAMissingChunk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIndexPassResumesAnMPEGStreamAfterAMissingChunk(t *testing.T) {
+	t.Parallel()
+	const input = "-f lavfi -i color=gray:s=128x96:r=25,noise=alls=40:allf=t -f lavfi -i aevalsrc=sin(2*PI*(200+t)*t)/2:s=48000 -g 25 -c:a ac3 "
+	const mpeg2Options = "-c:v mpeg2video -bf 2 -q:v 4"
+	for name, data := range map[string][]byte{
+		"MPEG-TS": generateFile(t, "ts", input+"-t 60 "+x264Options),
+		"MPEG-PS": generateFile(t, "vob", input+"-t 60 "+mpeg2Options),
+		"a jump in the chunk": append(generateFile(t, "ts", input+"-t 30 "+mpeg2Options),
+			generateFile(t, "ts", input+"-t 30 -output_ts_offset 500 "+mpeg2Options)...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			intact, title, size := probeTitle(t, data), newTestTitle(t, data), int64(len(data))
+			file := gappedFile{title.file, []source.Range{{Start: size * 35 / 100, End: size * 6 / 10}}}
+			title.Probe, title.threadCount, intact.threadCount = title.runIndexPass(t.Context(), t, file).Probe, 1, 1
+			for _, track := range []segment.Track{segment.Track360p, firstAudioTrack} {
+				actual, job := title.Manifest.FindTrack(track).InitSegment, title.newJob(track, 22, 23)
+				job.File = file
+				err := title.encoder.Encode(t.Context(), job, func(_ uint32, data []byte) error {
+					actual = slices.Concat(actual, data)
+					return nil
+				})
+				if name == "a jump in the chunk" {
+					require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
+					continue
+				}
+				require.NoError(t, err)
+				if expected := intact.encodeWithInit(t, track, 22); track == segment.Track360p {
+					require.True(t, bytes.Equal(expected, actual), "the video differs from that of the intact source")
+				} else {
+					require.InDeltaSlice(t, decodeSamples(t, expected), decodeSamples(t, actual), 0.02)
+				}
+			}
+		})
+	}
+}
+
+// No keyframe after the first has parameter sets, so the missing chunk could hold other ones.
+func TestPacketIndexAssumesNoParameterSetsOfAMissingChunk(t *testing.T) {
+	t.Parallel()
+	data := generateFile(t, "mp4", "-f lavfi -i color=gray:s=128x96:r=25:d=80,noise=alls=40:allf=t -c:v libx264 -preset superfast "+
+		"-g 25 -sc_threshold 0 -b_strategy 0 -x264opts open-gop=1 -qp 10")
+	data = generateFile(t, "ts", "-i %s -c copy", writeTemporaryFile(t, "open.mp4", data))
+	intact, title := probeTitle(t, data), newTestTitle(t, data)
+	intact.encodeWithInit(t, segment.Track360p, 30)
+	require.Empty(t, intact.warnings.String())
+	title.loseMiddleChunk().indexSource(t)
+	_, err := title.encodeRun(t, segment.Track360p, 30, 31)
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // If the packets of a container have timestamps, the readable bytes after a gap are a passage that those timestamps position.
-// MPEG streams are excluded, because the gap can contain a discontinuity.
+// A gap in an MPEG stream can contain a discontinuity, so that needs an index pass which finds one clock on both sides.
 
 // maxResumeProbeCount bounds the probes of all ranges after the prefix.
 const maxResumeProbeCount = 16
@@ -52,6 +52,8 @@ func (p *titleProbe) findResumption(content *io.SectionReader, offset int64) (co
 		return p.metadata.FindResumption(reader, offset)
 	case description.Format == media.FormatFLV:
 		return joined.FindFLVResumption(container.NewReader(p.source), reader, offset)
+	case description.IsMPEG() && p.readsEveryPacket && p.data.Spans == nil:
+		return container.Resumption{Ranges: container.Passage{{Start: offset, End: content.Size()}}}, nil
 	default:
 		return container.Resumption{}, container.ErrUnsupported
 	}
@@ -75,7 +77,7 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 	}
 	description, previous := probed.data.Description, &extended.data.Passages[len(p.data.Passages)-1]
 	origin := previous.Data.Description.Origin
-	if passages != nil || !previous.IsContinuedBy(description, origin) {
+	if passages != nil || !previous.IsContinuedBy(description, origin) || description.IsMPEG() && !probed.continuesClock(*previous) {
 		return container.ErrUnsupported
 	}
 	start, err := probed.findCompleteStart(ctx)
@@ -101,6 +103,14 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 	p.data, p.pages = extended.data, extended.pages
 	p.data.Suffix.PlayableRanges = append(p.data.Suffix.PlayableRanges, playable)
 	return nil
+}
+
+// continuesClock reports whether p has no discontinuity, and the bit rate explains the time between previous and p.
+func (p *passageProbe) continuesClock(previous reader.Passage) bool {
+	const maxRateFactor = 4
+	gapBytes, gapDuration := p.ranges[0].Start-previous.GetEndOffset(), p.data.Description.Origin-previous.Data.Description.Origin-previous.End
+	expectedSeconds := float64(gapBytes) * (previous.End - previous.Start + p.duration).Seconds() / float64(previous.Ranges.CountBytes()+p.file.Size())
+	return p.data.Spans == nil && (gapDuration-prefixEndMargin).Seconds() <= maxRateFactor*expectedSeconds
 }
 
 // findCompleteStart returns the timestamp from which a passage after a gap has the packets of all its streams.

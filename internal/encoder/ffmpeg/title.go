@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -67,7 +68,9 @@ func newTitleReader(
 		}
 	}
 	r.Reader = reader.Open(ctx, job, data, logger)
+	openSource := r.OpenSource
 	r.Source, r.Repairer = r.watchTransportKeyframes(r.Source), r
+	r.OpenSource = func() *io.SectionReader { return r.watchTransportKeyframes(openSource()) }
 	return r
 }
 
