@@ -50,3 +50,15 @@ A parameter set or an orientation message between keyframes is visible only to a
 Closing the lost chunk has a price: a title that is read whole while a chunk is missing refuses its later segments, although nearly all such titles are ordinary.
 
 ## Cost
+
+150 viewers of originals in `scatter` for 75 s, on titles that nobody has opened: 30 minutes of 2.9 Mbit/s with 4 s GOPs, as 16 MiB GCM chunks in the model of S3.
+Three single-core workers with `--original-digest-only`, on 8 cores of an idle 32-core AMD EPYC VM. Three alternating runs of each commit.
+
+| Commit | Seek p99, s | Seek p50, s | Late waits | Worker CPU, ms/MB | S3 requests for each viewer-second |
+|---|---|---|---|---|---|
+| c36299b | 16.8, 18.2, 16.7 | 0.81, 0.78, 0.79 | 496, 513, 511 | 20.1, 19.8, 18.3 | 12.2 |
+| cc16ae3d: the gate, and probes without a scan | 2.5, 1.5, 3.2 | 0.42, 0.35, 0.44 | 4, 0, 59 | 18.1, 15.3, 19.1 | 13.2 to 13.8 |
+
+cc16ae3d still runs its scans on the workers' own leases, and no longer reads the AWS profile for each request. Its two worse runs are those in which the VM waited 13 and 22 s for its host's CPUs.
+Wrong guess: that the gate would cost latency here. The study measured 0 late waits without any scan, so it does cost against that, but it sends about as many requests as c36299b.
+Probably they now delay only the seek that needs them, and not the probes of other titles; that was not measured.
