@@ -126,19 +126,25 @@ func (o *jobOptions) followJob(command *cobra.Command, gateway *client.Client, i
 			}
 		}
 		if cursor = page.NextCursor; cursor == "" {
-			if page.State != client.JobFinished {
-				err = fmt.Errorf("job %s is %s", id, page.State)
-			} else if successCount != page.TitleCount {
-				err = fmt.Errorf("%d of %d titles are not ok", page.TitleCount-successCount, page.TitleCount)
-			} else if successCount == 0 {
-				err = errors.New("--exclude omits every title")
-			}
 			defer command.PrintErrln(summarizeJob(&page.Job))
-			return closeProgressBar(bar, err)
+			return closeProgressBar(bar, checkJob(&page.Job, successCount))
 		} else if printedCount >= page.ResultCount {
 			_ = wait.Sleep(ctx, jobPollInterval) // The next call reports an interrupt.
 		}
 	}
+}
+
+// checkJob takes an ended job, of whose results successCount were successes.
+func checkJob(job *client.Job, successCount int) error {
+	switch {
+	case job.State != client.JobFinished:
+		return fmt.Errorf("job %s is %s", job.ID, job.State)
+	case successCount != job.TitleCount:
+		return fmt.Errorf("%d of %d titles are not ok", job.TitleCount-successCount, job.TitleCount)
+	case successCount == 0:
+		return errors.New("the directories hold no title that --exclude leaves")
+	}
+	return nil
 }
 
 func (o *jobOptions) printResult(command *cobra.Command, bar *progressbar.ProgressBar, result client.JobResult) (err error) {
@@ -164,7 +170,7 @@ func replaceControl(char rune) rune {
 func updateJobBar(bar *progressbar.ProgressBar, job *client.Job) *progressbar.ProgressBar {
 	description, unit, count, total := "indexing", "titles", job.ResultCount, job.TitleCount
 	if job.Kind == client.JobWarm {
-		description, unit = fmt.Sprintf("warming title %d of %d", min(count+1, total), total), "segments"
+		description, unit = fmt.Sprintf("warming, %d of %d titles done", count, total), "segments"
 		count, total = job.ReadySegmentCount, job.SegmentCount
 	}
 	if job.Detail != "" {

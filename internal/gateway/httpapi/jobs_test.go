@@ -233,7 +233,8 @@ func TestMalformedJobsAreRefusedWithTheCause(t *testing.T) {
 		} {
 			require.Contains(h, h.requireProblem(h.sendRequest(http.MethodPost, "/v1/jobs", body), 400, codeInvalidRequest), expected)
 		}
-		h.requireProblem(h.sendRequest(http.MethodPost, "/v1/jobs", strings.Repeat(" ", maxJobRequestBytes+1)), 413, codeRequestTooLarge)
+		oversized := strings.Repeat(" ", maxJobRequestBytes+1)
+		h.requireProblem(h.sendRequest(http.MethodPost, "/v1/jobs", oversized), 413, codeRequestTooLarge)
 		fromPage := h.sendRequest(http.MethodPost, "/v1/jobs", formatJob(`"kind": "index"`), "Origin", "https://example.com")
 		h.requireProblem(fromPage, 400, codeInvalidRequest)
 		h.requireProblem(h.sendGet("/v1/jobs/"+jobID+"?cursor=-1"), 400, codeInvalidRequest)

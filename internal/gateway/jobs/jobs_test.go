@@ -42,9 +42,10 @@ func (s *memoryStore) injectFault() error {
 		draw = s.faults.IntN(200)
 	}
 	s.mutex.Unlock()
-	if draw == 0 {
+	switch draw {
+	case 0:
 		return storeclient.ErrUnavailable
-	} else if draw == 1 {
+	case 1:
 		time.Sleep(2 * takeoverTimeout) // The gateway is paused.
 	}
 	return nil

@@ -108,14 +108,15 @@ func (m *Manager) CreateJob(ctx context.Context, request client.JobRequest) (cli
 	}
 	records := newJobRecords(m.config.Store, id)
 	err := records.submission.writeRecord(ctx, 0, submission{Request: request, CreatedAt: time.Now().UTC()})
-	if errors.Is(err, errConflict) {
+	switch {
+	case errors.Is(err, errConflict):
 		var first submission
 		if first, err = records.submission.readRecord(ctx, 0); err == nil && !reflect.DeepEqual(first.Request, request) {
 			return client.Job{}, ErrIDInUse
 		}
-	} else if errors.Is(err, model.ErrRetired) {
+	case errors.Is(err, model.ErrRetired):
 		return client.Job{}, ErrIDInUse
-	} else if err == nil {
+	case err == nil:
 		select {
 		case m.created <- id:
 		default: // The job starts after takeoverTimeout.
@@ -210,7 +211,9 @@ func (m *Manager) CancelJob(ctx context.Context, id segment.Version, shouldErase
 		last, count, err := m.readCheckpoint(ctx, records)
 		if err == nil && last.Job.State == client.JobRunning {
 			last.Job.State, last.Job.Detail, last.Results = client.JobCancelled, "", nil
-			err = records.checkpoints.writeRecord(ctx, count, last)
+			if !shouldErase { // An erasure ends the run too, and needs no space in the store.
+				err = records.checkpoints.writeRecord(ctx, count, last)
+			}
 		}
 		if err == nil && shouldErase {
 			err = m.eraseJob(ctx, id)

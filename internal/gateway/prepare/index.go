@@ -42,7 +42,7 @@ func (t *task) ensureRecord(ctx context.Context, readiness *storeview.Title, sho
 		problem.GetCode(err) != problem.Internal && !errors.Is(err, model.ErrDestroyed) {
 		return record, err
 	}
-	_, err = t.fetchDemanded(ctx, readiness, demand.BuildIndexDemand(t.title, countRecords(readiness), demand.Background))
+	err = t.waitForObject(ctx, readiness, demand.BuildIndexDemand(t.title, countRecords(readiness), demand.Background))
 	// A pass that supersedes the version stores the record of the next one.
 	if t.hasIndexed = err == nil || problem.GetCode(err) == problem.VersionGone; err != nil {
 		return record, err
@@ -55,10 +55,9 @@ func (t *task) indexTitle(ctx context.Context, readiness *storeview.Title) (clie
 	if err != nil {
 		return client.JobResult{}, err
 	}
-	result := client.JobResult{Status: client.ResultOK, Detail: record.Damage, HasOriginal: record.HasOriginal, IsSlow: record.IsSlow()}
+	result := client.JobResult{Status: client.ResultOK, HasOriginal: record.HasOriginal, IsSlow: record.IsSlow()}
 	if record.Damage != "" {
-		result.Status = client.ResultDamaged
+		result.Status, result.Detail = client.ResultDamaged, record.Damage
 	}
 	return result, nil
 }
-

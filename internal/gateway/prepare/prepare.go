@@ -145,14 +145,12 @@ func (t *task) confirmVersion(ctx context.Context) (segment.TitleRef, error) {
 	return t.Titles.FindCurrentVersion(ctx, t.item.ID)
 }
 
-// fetchDemanded returns the one object that stated demands. It states that only while the object is missing.
-func (p *Preparer) fetchDemanded(
-	ctx context.Context, readiness *storeview.Title, stated demand.Demand,
-) (*storeview.Object, error) {
+// waitForObject returns when the one object that stated demands is ready. It states that only while the object is missing.
+func (p *Preparer) waitForObject(ctx context.Context, readiness *storeview.Title, stated demand.Demand) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	key := stated.Title.Key(stated.Tracks[0], stated.Windows[0].Start)
-	return readiness.Fetch(ctx, key, func() error {
+	_, err := readiness.Fetch(ctx, key, func() error {
 		withdraw := p.StateDemand(stated)
 		go func() {
 			defer withdraw()
@@ -164,6 +162,7 @@ func (p *Preparer) fetchDemanded(
 		}()
 		return nil
 	})
+	return err
 }
 
 // Failures passes the failures that schedulers report to the tasks that wait for ranges of segments. The zero value is ready.

@@ -42,13 +42,13 @@ func (p *Preparer) WaitForIndex(ctx context.Context, title segment.TitleRef) err
 		return err
 	} else if record.Damage != "" {
 		// The pass has kept a sampled manifest, whose assumptions it could not check.
-		p.requiredPasses.DoChan(title.TitleVersion.String()+" damaged", func() (any, error) {
+		p.requiredPasses.DoChan(title.String()+" damaged", func() (any, error) {
 			_ = wait.Sleep(p.lifetime, damageRecheckInterval)
 			return nil, p.runRequiredPass(title)
 		})
 		return problem.Errorf(problem.SourceDamaged, "title %q cannot be indexed: %s", title.ID, record.Damage)
 	}
-	results := p.requiredPasses.DoChan(title.TitleVersion.String(), func() (any, error) { return nil, p.runRequiredPass(title) })
+	results := p.requiredPasses.DoChan(title.String(), func() (any, error) { return nil, p.runRequiredPass(title) })
 	for {
 		select {
 		case result := <-results:
@@ -76,6 +76,5 @@ func (p *Preparer) runRequiredPass(title segment.TitleRef) error {
 	if isComplete, err := p.HasCompleteProbe(ctx, title.ID, title.TitleVersion); isComplete || err != nil {
 		return err
 	}
-	_, err := p.fetchDemanded(ctx, readiness, demand.BuildIndexDemand(title, countRecords(readiness), demand.Must))
-	return err
+	return p.waitForObject(ctx, readiness, demand.BuildIndexDemand(title, countRecords(readiness), demand.Must))
 }

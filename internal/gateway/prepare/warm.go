@@ -66,7 +66,7 @@ func (t *task) loadManifest(ctx context.Context, title segment.TitleRef) (titles
 	} else if !errors.Is(err, model.ErrNotFound) {
 		return manifest, err
 	}
-	if _, err := t.fetchDemanded(ctx, readiness, buildJobDemand(title, segment.TrackManifest, indexes)); err != nil {
+	if err := t.waitForObject(ctx, readiness, buildJobDemand(title, segment.TrackManifest, indexes)); err != nil {
 		return manifest, err
 	}
 	return t.Titles.GetManifest(ctx, title.ID, title.TitleVersion, func() error { return model.ErrNotFound })
@@ -129,7 +129,9 @@ func selectTracks(renditions []string, manifest *segment.Manifest, isLenient boo
 }
 
 // encodeSegments returns when the segments at indexes are ready in all tracks, or one of them has failed.
-func (t *task) encodeSegments(ctx context.Context, manifest titles.Manifest, tracks []segment.Track, indexes segment.Range) error {
+func (t *task) encodeSegments(
+	ctx context.Context, manifest titles.Manifest, tracks []segment.Track, indexes segment.Range,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer t.Failures.addListener(t.title.TitleHash, func(key segment.Key, err error) {
@@ -149,7 +151,8 @@ func (t *task) encodeSegments(ctx context.Context, manifest titles.Manifest, tra
 		readiness[offset] = t.View.AcquireTitle(title.ID, title.TitleVersion)
 		defer readiness[offset].Release()
 		stated := buildJobDemand(title, track, indexes)
-		stated.SegmentCount, stated.SourceCosts = manifest.SegmentCount(), demand.SelectSourceCosts(manifest.SourceCosts, stated.Position)
+		stated.SegmentCount = manifest.SegmentCount()
+		stated.SourceCosts = demand.SelectSourceCosts(manifest.SourceCosts, stated.Position)
 		defer t.StateDemand(stated)()
 	}
 	segmentCount, expectedCount := max(videoCount, min(len(tracks), 1))*indexes.Len(), len(tracks)*indexes.Len()

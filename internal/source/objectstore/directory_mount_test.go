@@ -73,11 +73,12 @@ func TestCheckDirectoryFailsOnlyWithoutPermission(t *testing.T) {
 	}()
 	require.NoError(t, <-done)
 	for name, err := range errorsByName {
-		if strings.HasPrefix(name, "un") {
+		switch {
+		case strings.HasPrefix(name, "un"):
 			require.Equal(t, problem.SourceUnavailable, problem.GetCode(err), name)
-		} else if name == "empty" {
+		case name == "empty":
 			require.ErrorIs(t, err, source.ErrEmptyDirectory)
-		} else {
+		default:
 			require.NoError(t, err, name)
 		}
 	}
