@@ -136,6 +136,8 @@ func (o *jobOptions) followJob(command *cobra.Command, gateway *client.Client, i
 
 // checkJob takes an ended job, of whose results successCount were successes.
 func checkJob(job *client.Job, successCount int) error {
+	// A restore of the store reorders the results, so the job's own count must agree.
+	successCount = min(successCount, job.StatusCounts[client.ResultOK]+job.StatusCounts[client.ResultSkipped])
 	switch {
 	case job.State != client.JobFinished:
 		return fmt.Errorf("job %s is %s", job.ID, job.State)

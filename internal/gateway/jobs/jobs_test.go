@@ -26,7 +26,7 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// memoryStore is a write-once store. With faults, it delays calls, and loses requests and responses.
+// memoryStore is a write-once store, in which an empty object is a destroyed one. With faults, it delays calls, and loses requests and responses.
 type memoryStore struct {
 	mutex     sync.Mutex
 	objects   map[segment.Key][]byte
@@ -61,6 +61,8 @@ func (s *memoryStore) Get(ctx context.Context, key segment.Key) (storeclient.Obj
 		return storeclient.Object{}, model.ErrRetired
 	} else if s.objects[key] == nil {
 		return storeclient.Object{}, model.ErrNotFound
+	} else if len(s.objects[key]) == 0 {
+		return storeclient.Object{}, model.ErrDestroyed
 	}
 	return storeclient.Object{Data: s.objects[key]}, nil
 }
@@ -333,4 +335,22 @@ func TestJobContinuesFromARestoredStore(t *testing.T) {
 		_, results := c.collectResults(id, func() {})
 		require.Equal(c, formatResults(expected), formatResults(results))
 	})
+}
+
+func TestNewJobsRunAfterTheLossOfAllRecordsAndAfterTheirPurge(t *testing.T) {
+	for _, isPurged := range []bool{false, true} {
+		runTest(t, newTreeSource("a"), func(c *cluster) {
+			lostID := c.createJob(NewManager(c.config), client.JobRequest{Titles: []string{"a"}})
+			for key := range c.store.objects {
+				if c.store.objects[key] = []byte{}; isPurged {
+					require.NoError(c, c.store.RetireVersion(c.Context(), key.Title))
+				}
+			}
+			manager, _ := c.startGateway()
+			_, results := c.collectResults(c.createJob(manager, client.JobRequest{Titles: []string{"a"}}), func() {})
+			require.Len(c, results, 1)
+			_, err := manager.GetJob(c.Context(), lostID, 0, 1)
+			require.ErrorIs(c, err, ErrNotFound)
+		})
+	}
 }

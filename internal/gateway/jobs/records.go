@@ -79,8 +79,9 @@ func newJobRecords(store Store, id segment.Version) jobRecords {
 		return func(index int) segment.Key { return title.Key(track, uint32(index)) }
 	}
 	return jobRecords{
-		title: title, submission: sequence[submission]{store, bindTrack(trackRequest)},
-		pages: sequence[page]{store, bindTrack(trackPages)}, checkpoints: sequence[checkpoint]{store, bindTrack(trackCheckpoints)},
+		title: title, submission: sequence[submission]{store: store, getKey: bindTrack(trackRequest)},
+		pages:       sequence[page]{store: store, getKey: bindTrack(trackPages)},
+		checkpoints: sequence[checkpoint]{store: store, getKey: bindTrack(trackCheckpoints)},
 	}
 }
 
@@ -90,14 +91,14 @@ type registration struct {
 	EndedAt time.Time       `json:"ended_at,omitzero"`
 }
 
-// registry is the list of jobs, oldest first. Each change writes the whole list.
+// registry is the list of jobs, oldest first. Each change writes the whole list. If that is lost, the list is empty.
 type registry struct {
 	records sequence[[]registration]
 	length  atomic.Int64
 }
 
 func newRegistry(store Store) *registry {
-	return &registry{records: sequence[[]registration]{store, func(index int) segment.Key {
+	return &registry{records: sequence[[]registration]{store: store, skipsLostRecords: true, getKey: func(index int) segment.Key {
 		block := segment.TitleVersion{TitleHash: segment.JobRegistryHash, Version: segment.Version(1 + index/registryBlockLength)}
 		return block.Key(trackRegistry, uint32(index%registryBlockLength))
 	}}}

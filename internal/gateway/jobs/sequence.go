@@ -34,6 +34,8 @@ type Store interface {
 type sequence[Record any] struct {
 	store  Store
 	getKey func(index int) segment.Key
+	// skipsLostRecords makes readLast take a record that is retired or destroyed for a zero one.
+	skipsLostRecords bool
 }
 
 func (s sequence[Record]) readRecord(ctx context.Context, index int) (record Record, _ error) {
@@ -67,13 +69,12 @@ func (s sequence[Record]) writeRecord(ctx context.Context, index int, record Rec
 
 // readLast returns the last record and the number of records, which can be zero. expectedLength shortens the search.
 func (s sequence[Record]) readLast(ctx context.Context, expectedLength int) (last Record, length int, _ error) {
-	var lastErr error
 	isMissing := func(index int) (bool, error) {
 		record, err := s.readRecord(ctx, index)
 		if errors.Is(err, model.ErrNotFound) {
 			return true, nil
-		} else if last, lastErr = record, err; errors.Is(err, model.ErrRetired) && s.getKey(index).Title != s.getKey(1<<30).Title {
-			return false, nil // A later title version continues the sequence.
+		} else if last = record; s.skipsLostRecords && isGone(err) {
+			return false, nil
 		}
 		return false, err
 	}
@@ -82,7 +83,7 @@ func (s sequence[Record]) readLast(ctx context.Context, expectedLength int) (las
 	if err == nil && start > 0 && length == start { // The store was restored to an earlier state.
 		length, err = searchFrom(0, isMissing)
 	}
-	return last, length, errors.Join(err, lastErr)
+	return last, length, err
 }
 
 // searchFrom returns the lowest index from start on for which the monotonic isPast holds, in a logarithmic number of

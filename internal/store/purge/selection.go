@@ -94,7 +94,10 @@ func (c Conditions) SelectTitles(
 	} else {
 		selection.Titles, err = store.ListTitles(ctx, selector)
 	}
-	selection.Titles = slices.DeleteFunc(selection.Titles, isKeyCheckLog)
+	selection.Titles = slices.DeleteFunc(selection.Titles, func(usage *storepb.TitleUsage) bool {
+		title, _ := segment.DecodeTitleVersion(usage.Title) // The zero version holds no jobs.
+		return isKeyCheckLog(usage) && (!c.SelectsUnreadable || !title.HoldsJobs())
+	})
 	selection.uninspectedTitles = slices.DeleteFunc(selection.uninspectedTitles, isKeyCheckLog)
 	if err == nil && c.SegmentKeyID != "" && len(selection.Titles) > 0 {
 		err = selection.keepTitlesOfKey(ctx, store, selector.TitleIds, strings.ToLower(c.SegmentKeyID))
@@ -285,7 +288,7 @@ func (s *Selection) expandDirectories(
 	return err
 }
 
-// isKeyCheckLog reports whether usage is that of a log of the cluster, which no selection includes.
+// isKeyCheckLog reports whether usage is that of a log of the cluster, which no selection includes, except for unreadable jobs.
 func isKeyCheckLog(usage *storepb.TitleUsage) bool {
 	title, err := segment.DecodeTitleVersion(usage.Title)
 	return err == nil && (keycheck.IsLogTitle(title) || title.HoldsJobs())
