@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -140,27 +141,34 @@ func (sim *cluster) checkEntryAfterRestart(majority []*node, logIndex uint64) er
 
 func (n *node) getAppliedIndex() uint64 { return n.process.storage.Index.GetState().AppliedIndex }
 
-// checkEntriesAfterStaggeredCrash crashes all followers as soon as the leader has committed a command, and the leader once it
-// has stepped down. It returns an error if the followers then serve reads without an entry that the leader had applied.
-func (sim *cluster) checkEntriesAfterStaggeredCrash() error {
-	nodes := sim.listNodesFromLeader()
-	sim.runFor(time.Second)
-	leader, commitIndex := nodes[0], nodes[0].getStatus().CommitIndex
-	leader.propose(func([]index.Result) {}, index.AbortUploads{})
+// commitUnstableCommand crashes followers as soon as leader has committed a command, before they learn that. It returns the log index.
+func (sim *cluster) commitUnstableCommand(leader *node, followers []*node) uint64 {
+	commitIndex := leader.process.storage.Log.GetMetadata().Last.Index
+	leader.propose(func([]index.Result) {}, index.AbortUploads{BeforeIndex: 1})
 	sim.requireProgress("a commit", func() bool { return leader.getStatus().CommitIndex > commitIndex })
-	for _, follower := range nodes[1:] {
+	for _, follower := range followers {
 		follower.crash()
 	}
+	return commitIndex + 1
+}
+
+// checkEntriesAfterStaggeredCrash crashes all followers as soon as the leader has committed a command, and the leader once it
+// has stepped down. It returns an error if the followers then serve reads without an entry that the leader had applied.
+func (sim *cluster) checkEntriesAfterStaggeredCrash(nodesFromLeader []*node) error {
+	leader, followers := nodesFromLeader[0], nodesFromLeader[1:]
+	sim.commitUnstableCommand(leader, followers)
 	sim.runFor(3 * time.Second)
 	appliedIndex := leader.getAppliedIndex()
 	leader.crash()
-	return sim.checkEntryAfterRestart(nodes[1:], appliedIndex)
+	return sim.checkEntryAfterRestart(followers, appliedIndex)
 }
 
 func TestMajorityServesTheEntriesOfALeaderThatOutlivedIt(t *testing.T) {
 	for seed := range uint64(6) {
 		_, violation := simulate(seed, []int{3, 5}[seed%2], discardLogger, func(sim *cluster) {
-			requireNoError(sim.checkEntriesAfterStaggeredCrash())
+			nodes := sim.listNodesFromLeader()
+			sim.runFor(time.Second)
+			requireNoError(sim.checkEntriesAfterStaggeredCrash(nodes))
 		})
 		require.NoError(t, violation)
 	}
@@ -182,4 +190,76 @@ func TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash(t *testin
 		})
 		require.NoError(t, violation)
 	}
+}
+
+func TestMajorityServesAnEntryThatARecoveringNodeHasServed(t *testing.T) {
+	var symptom error
+	_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		leader, reader := nodes[0], nodes[1]
+		logIndex := sim.commitUnstableCommand(leader, nodes[1:])
+		sim.runFor(100 * time.Millisecond)
+		sim.blockLinks(newNodeSet(leader), newNodeSet(nodes[2])) // Only reader learns the commit index.
+		reader.start()
+		nodes[2].start()
+		sim.runUntil(time.Second, func() bool { return reader.getStatus().CanRead && reader.getAppliedIndex() >= logIndex })
+		if !reader.getStatus().CanRead {
+			return
+		}
+		servedIndex := reader.getAppliedIndex()
+		for _, n := range nodes {
+			n.crash()
+		}
+		symptom = sim.checkEntryAfterRestart(nodes[2:], servedIndex)
+	})
+	require.NoError(t, violation)
+	knownbug.Expect(t, symptom)
+}
+
+func TestMajorityServesAnEntryThatWasAppliedWithAChangeOfTheMembers(t *testing.T) {
+	var symptom error
+	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes := sim.listNodesFromLeader()
+		sim.addNode(4)
+		leader, added := nodes[0].process, sim.nodes[3]
+		sim.runFor(time.Second)
+		leader.execute(func() { requireNoError(leader.replica.ProposeMember(added.id, added.getAddress(), 0)) })
+		added.crash()
+		symptom = sim.checkEntriesAfterStaggeredCrash(nodes)
+		require.Positive(t, leader.storage.Index.GetState().AbortIndex, "the command was not applied")
+	})
+	require.NoError(t, violation)
+	knownbug.Expect(t, symptom)
+}
+
+// A node campaigns after it has applied only the stable part of one of Raft's batches. Raft then reads all of that batch.
+func TestCompactionKeepsAPartlyAppliedBatch(t *testing.T) {
+	_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
+		sim.checkpointBytes = 2 << 10
+		for _, n := range sim.nodes {
+			n.crash()
+			n.start()
+		}
+		nodes := sim.listNodesFromLeader()
+		leader, candidate := nodes[0], nodes[1]
+		sim.runFor(10 * time.Second) // The polls stop deferring compaction.
+		sim.isolateNodes(newNodeSet(candidate))
+		sim.commitTitle(leader, 1)
+		sim.runFor(50 * time.Millisecond)
+		unstableIndex := sim.commitUnstableCommand(leader, nodes[2:])
+		sim.healNetwork()
+		sim.requireProgress("the stable part", func() bool { return candidate.getAppliedIndex() == unstableIndex-1 })
+		for range 4 { // Each entry starts a checkpoint.
+			leader.propose(func([]index.Result) {}, slices.Repeat([]index.Command{index.AbortUploads{}}, int(sim.checkpointBytes))...)
+			sim.runFor(30 * time.Millisecond)
+		}
+		leader.crash()
+		sim.runFor(time.Second)
+		require.Equal(t, unstableIndex-1, candidate.getAppliedIndex())
+		for _, n := range nodes {
+			n.start()
+		}
+		sim.checkFinalState(nodes)
+	})
+	require.NoError(t, violation)
 }

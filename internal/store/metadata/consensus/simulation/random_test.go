@@ -73,9 +73,3 @@ func TestSeedDeterminesEveryMessage(t *testing.T) {
 		traces[trace] = true
 	}
 }
-
-// In this schedule, a node campaigns after it has applied only the stable part of one of Raft's batches.
-func TestCompactionKeepsAPartlyAppliedBatch(t *testing.T) {
-	_, violation := simulate(1372, 3, discardLogger, runRandomFaults)
-	require.NoError(t, violation)
-}
