@@ -40,16 +40,19 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
 	t.Helper()
 	title.threadCount = 1
 	unindexed, track := title.removePacketIndex(t), segment.Track360p
-	expected := unindexed.encodeTrack(t, track, 1)
-	require.Equal(t, fmt.Sprint(decodeFrameNumbers(t, expected)), fmt.Sprint(decodeFrameNumbers(t, title.encodeRandomly(t, random, track))))
+	expected, actual := unindexed.encodeTrack(t, track, 1), title.encodeRandomly(t, random, track)
 	if title.Manifest.FindTrack(firstAudioTrack) != nil {
 		expectedSamples := decodeSamples(t, unindexed.encodeTrack(t, firstAudioTrack, 1))
 		samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 		require.Len(t, samples, len(expectedSamples))
-		for index, sample := range samples {
-			if math.Abs(float64(sample-expectedSamples[index])) > 0.1 {
-				require.Equal(t, expectedSamples[index], sample, "sample at %f s", float64(index)/48000)
+		// Two encodes differ in their quantization noise. A shift by two samples exceeds it.
+		const windowLength = 1024
+		for start := 0; start+windowLength <= len(samples); start += windowLength {
+			var energy float64
+			for index := start; index < start+windowLength; index++ {
+				energy += math.Pow(float64(samples[index]-expectedSamples[index]), 2)
 			}
+			require.Less(t, math.Sqrt(energy/windowLength), 0.02, "RMS error at %f s", float64(start)/48000)
 		}
 	}
 	// The ffmpeg program encodes the same pictures to the same bytes.
@@ -59,6 +62,7 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
 		require.True(t, bytes.Equal(unindexed.encodeWithInit(t, track, index), title.encodeWithInit(t, track, index)), "segment %d", index)
 	}
 	title.encodeWithInit(t, title.Manifest.Tracks[len(title.Manifest.Tracks)-1].Track, 1)
+	require.Equal(t, fmt.Sprint(decodeFrameNumbers(t, expected)), fmt.Sprint(decodeFrameNumbers(t, actual)))
 }
 
 // generateFieldStream returns H.264 whose numbered frames are pairs of uncompressed field pictures.
@@ -175,6 +179,7 @@ func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
 		}
 	case "outlier", "untimed":
 		edited := 20 + random.IntN(100)
+		t.Log("edited packet:", edited)
 		editVideoPackets(data, func(number int, _, header []byte) {
 			if number == edited && fault == "outlier" && source.extension == "ts" {
 				header[10] ^= 0x20
@@ -335,4 +340,15 @@ func TestPacketIndexAssumesNoParameterSetsOfAMissingChunk(t *testing.T) {
 	title.loseMiddleChunk().indexSource(t)
 	_, err := title.encodeRun(t, segment.Track360p, 30, 31)
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err), err)
+}
+
+func TestHEVCSeekOmitsAnEarlierPictureWithoutATimestamp(t *testing.T) {
+	t.Parallel()
+	source := signal{extension: "ts", frameRate: 24, options: videoCodecs[3].options + " log-level=none:pools=1:open-gop=1 -g 11 -an"}
+	data := editVideoPackets(source.generateSource(t), func(number int, _, header []byte) {
+		if number == 103 {
+			removeTimestamps(header)
+		}
+	})
+	require.Equal(t, listNumbers(144, 156), probeTitle(t, data).removePacketIndex(t).decodeSegment(t, 3))
 }

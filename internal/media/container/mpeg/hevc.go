@@ -82,9 +82,12 @@ func (k *HEVCKeyframe) OpenView() (view *io.SectionReader, shift time.Duration) 
 	// The bytes before the keyframe hold the program tables. The shift keeps a wraparound out of the input.
 	start, shift := max(k.offset-scanBytes, 0), k.Time.Truncate(time.Second)-time.Hour
 	view = io.NewSectionReader(k.section.Source, start, k.section.Source.Size()-start)
-	view = rewriteHeaders(view, func(h header, data []byte, position int) {
-		if start+h.offset < k.offset {
-			eraseHeader(data[position:])
+	view = rewriteRanges(view, func(data []byte, offset int64) {
+		// This also erases the PES headers without a timestamp.
+		for position := range min(len(data)-len(startCodePrefix), int(k.offset-start-offset)) {
+			if bytes.HasPrefix(data[position:], startCodePrefix) && findPacketStart(data, position) >= 0 && data[position+3] >= privateStreamID {
+				eraseHeader(data[position:])
+			}
 		}
 	})
 	view = ApplySpans(view, []Span{{Shift: -timescale.ConvertToTicks(shift)}})

@@ -60,12 +60,21 @@ func findSpan(spans []Span, offset, ticks int64) Span {
 
 // rewriteHeaders returns a view of source in which rewrite has changed each PES header, which lies at position of data.
 func rewriteHeaders(source *io.SectionReader, rewrite func(h header, data []byte, position int)) *io.SectionReader {
+	return rewriteRanges(source, func(data []byte, offset int64) {
+		for _, h := range slices.Collect(listHeaders(data, offset)) {
+			rewrite(h, data, int(h.offset-offset))
+		}
+	})
+}
+
+// rewriteRanges returns a view of source in which rewrite has changed each range that is read, with whole headers at its ends.
+func rewriteRanges(source *io.SectionReader, rewrite func(data []byte, offset int64)) *io.SectionReader {
 	return io.NewSectionReader(rewritingReader{source, rewrite}, 0, source.Size())
 }
 
 type rewritingReader struct {
 	source  *io.SectionReader
-	rewrite func(h header, data []byte, position int)
+	rewrite func(data []byte, offset int64)
 }
 
 // ReadAt is called only with ranges inside the source.
@@ -75,9 +84,7 @@ func (r rewritingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, h := range slices.Collect(listHeaders(data, start)) {
-		r.rewrite(h, data, int(h.offset-start))
-	}
+	r.rewrite(data, start)
 	return copy(buffer, data[offset-start:]), nil
 }
 
