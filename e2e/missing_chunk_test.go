@@ -19,7 +19,8 @@ func startClusterWithMissingChunk(t *testing.T) (gatewayURL string, fetchSegment
 	runProgram(t, "ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=size=160x90:rate=25:duration=60,noise=alls=60:allf=t",
 		"-c:v", "libx264", "-preset", "ultrafast", "-g", "50", "-b:v", "700k", film)
 	runProgram(t, playheadPath, "keygen", archive.identityFile)
-	runProgram(t, playheadPath, "seal", "--identity", archive.identityFile, "--chunk-size", "1MiB", film, archive.getPath("film.playhead"))
+	runProgram(t, playheadPath, "seal", "--identity", archive.identityFile, "--chunk-size", "1MiB",
+		film, archive.getPath("film.playhead"))
 	chunks, err := filepath.Glob(archive.getPath("film/*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(chunks[2]))

@@ -59,7 +59,8 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
 	title.openEncoder(t, Config{})
 	unindexed.encoder = title.encoder
 	for index := range title.Manifest.SegmentCount() {
-		require.True(t, bytes.Equal(unindexed.encodeWithInit(t, track, index), title.encodeWithInit(t, track, index)), "segment %d", index)
+		require.True(t, bytes.Equal(unindexed.encodeWithInit(t, track, index), title.encodeWithInit(t, track, index)),
+			"segment %d", index)
 	}
 	title.encodeWithInit(t, title.Manifest.Tracks[len(title.Manifest.Tracks)-1].Track, 1)
 	require.Equal(t, fmt.Sprint(decodeFrameNumbers(t, expected)), fmt.Sprint(decodeFrameNumbers(t, actual)))
@@ -156,7 +157,8 @@ func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
 	if source.extension == "ts" && random.IntN(4) == 0 {
 		audio += " -map 0 -map 1 -map 1 -program st=0:st=1 -program st=2"
 	}
-	options := fmt.Sprint(codec.options, " ", variant, " -g ", drawElement(random, 1, 3+random.IntN(12), 15+random.IntN(100)), " -c:a ", audio)
+	options := fmt.Sprint(codec.options, " ", variant, " -g ", drawElement(random, 1, 3+random.IntN(12), 15+random.IntN(100)),
+		" -c:a ", audio)
 	generate := func(offset float64) []byte {
 		source.options = fmt.Sprint(options, " -output_ts_offset ", offset)
 		t.Logf("%+v", source)
@@ -203,7 +205,8 @@ func TestRandomAccessByPacketIndexMatchesSeeks(t *testing.T) {
 }
 
 func generateFieldSource(t *testing.T, isSecondFieldTimed bool) []byte {
-	data := generateFile(t, "ts", "-i %s -c copy -bsf:v setts=ts=N*1800", writeTemporaryFile(t, "fields.h264", generateFieldStream(150)))
+	data := generateFile(t, "ts", "-i %s -c copy -bsf:v setts=ts=N*1800",
+		writeTemporaryFile(t, "fields.h264", generateFieldStream(150)))
 	return editVideoPackets(data, func(number int, _, header []byte) {
 		if number%2 == 1 && !isSecondFieldTimed {
 			removeTimestamps(header)
@@ -293,7 +296,8 @@ func TestIndexedTitlePlaysPastAMissingChunk(t *testing.T) {
 
 func TestIndexPassResumesAnMPEGStreamAfterAMissingChunk(t *testing.T) {
 	t.Parallel()
-	const input = "-f lavfi -i color=gray:s=128x96:r=25,noise=alls=40:allf=t -f lavfi -i aevalsrc=sin(2*PI*(200+t)*t)/2:s=48000 -g 25 -c:a ac3 "
+	const input = "-f lavfi -i color=gray:s=128x96:r=25,noise=alls=40:allf=t " +
+		"-f lavfi -i aevalsrc=sin(2*PI*(200+t)*t)/2:s=48000 -g 25 -c:a ac3 "
 	const mpeg2Options = "-c:v mpeg2video -bf 2 -q:v 4"
 	for name, data := range map[string][]byte{
 		"MPEG-TS": generateFile(t, "ts", input+"-t 60 "+x264Options),

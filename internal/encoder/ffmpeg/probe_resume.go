@@ -108,8 +108,9 @@ func (p *titleProbe) addResumedPassage(ctx context.Context, file source.File, pr
 // continuesClock reports whether p has no discontinuity, and the bit rate explains the time between previous and p.
 func (p *passageProbe) continuesClock(previous reader.Passage) bool {
 	const maxRateFactor = 4
-	gapBytes, gapDuration := p.ranges[0].Start-previous.GetEndOffset(), p.data.Description.Origin-previous.Data.Description.Origin-previous.End
-	expectedSeconds := float64(gapBytes) * (previous.End - previous.Start + p.duration).Seconds() / float64(previous.Ranges.CountBytes()+p.file.Size())
+	gapDuration := p.data.Description.Origin - previous.Data.Description.Origin - previous.End
+	secondsPerByte := (previous.End - previous.Start + p.duration).Seconds() / float64(previous.Ranges.CountBytes()+p.file.Size())
+	expectedSeconds := float64(p.ranges[0].Start-previous.GetEndOffset()) * secondsPerByte
 	return p.data.Spans == nil && (gapDuration-prefixEndMargin).Seconds() <= maxRateFactor*expectedSeconds
 }
 

@@ -2,7 +2,7 @@
 //
 // They share a Unix socket. The child sends one Greeting. For each encode, the worker sends a Request with the
 // standard streams of that encode, and the child closes them and answers with a Status. The streams are those that the
-// ffmpeg program would have: an MP4, Matroska or MPEG-TS file with one track, FLV, and a log. Closing the output cancels the encode.
+// ffmpeg program would have: MP4, Matroska or MPEG-TS with one track, FLV, and a log. Closing the output cancels the encode.
 package resident
 
 import (

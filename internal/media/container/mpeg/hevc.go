@@ -85,7 +85,8 @@ func (k *HEVCKeyframe) OpenView() (view *io.SectionReader, shift time.Duration) 
 	view = rewriteRanges(view, func(data []byte, offset int64) {
 		// This also erases the PES headers without a timestamp.
 		for position := range min(len(data)-len(startCodePrefix), int(k.offset-start-offset)) {
-			if bytes.HasPrefix(data[position:], startCodePrefix) && findPacketStart(data, position) >= 0 && data[position+3] >= privateStreamID {
+			if bytes.HasPrefix(data[position:], startCodePrefix) && data[position+3] >= privateStreamID &&
+				findPacketStart(data, position) >= 0 {
 				eraseHeader(data[position:])
 			}
 		}

@@ -154,7 +154,9 @@ func (l *intervalLog) mergeLastIntervals(video *media.Video) {
 }
 
 // listSamples returns the regular elements of intervals, or nil if two of them claim the same time.
-func (s *Survey) listSamples(intervals []interval, description *media.Description, layout Layout, size int64) (samples []container.Sample) {
+func (s *Survey) listSamples(
+	intervals []interval, description *media.Description, layout Layout, size int64,
+) (samples []container.Sample) {
 	gaps, end := s.gaps, int64(math.MinInt64/2)
 	for index, current := range intervals {
 		sample := container.Sample{
@@ -170,11 +172,11 @@ func (s *Survey) listSamples(intervals []interval, description *media.Descriptio
 		for len(gaps) > 0 && gaps[0].End < sample.Offset {
 			gaps = gaps[1:]
 		}
-		if current.isIrregular || len(gaps) > 0 && gaps[0].Start < sample.Offset+sample.Size {
-			continue
-		} else if sample.PTS < end-maxBackwardJump {
+		switch {
+		case current.isIrregular || len(gaps) > 0 && gaps[0].Start < sample.Offset+sample.Size:
+		case sample.PTS < end-maxBackwardJump:
 			return nil
-		} else if sample.PTS >= end {
+		case sample.PTS >= end:
 			samples, end = append(samples, sample), sample.PTS+sample.Duration
 		}
 	}
@@ -205,11 +207,12 @@ func (i Index) FindExcerpt(loadPage container.PageLoader, timeRange media.TimeRa
 	// The intervals so far have no hole between the ticks runStart and runEnd.
 	var runStart, runEnd int64
 	for sample := range container.DecodeSamples(page) {
-		if excerpt.Size == 0 && stream.HasStart {
+		switch {
+		case excerpt.Size == 0 && stream.HasStart:
 			excerpt.Sample, excerpt.StartsStream, runStart = sample, true, math.MinInt64
-		} else if excerpt.Size == 0 || sample.PTS != runEnd {
+		case excerpt.Size == 0 || sample.PTS != runEnd:
 			excerpt.Sample, excerpt.StartsStream, runStart = sample, false, sample.PTS
-		} else if sample.PTS <= start {
+		case sample.PTS <= start:
 			excerpt.Sample, excerpt.StartsStream = sample, false
 		}
 		if runEnd, excerpt.Size = sample.PTS+sample.Duration, sample.Offset+sample.Size-excerpt.Offset; runEnd <= end {

@@ -24,7 +24,7 @@ const (
 // sampleBytes holds the size of one sample of the audio codecs that an Index supports.
 var sampleBytes = map[string]int64{"pcm_s16le": 2, "pcm_s24le": 3}
 
-// Index holds the seek points of frame-wrapped MPEG-2 video and PCM by the ffmpeg indexes of their streams. Its JSON form is stored.
+// Index holds the seek points of frame-wrapped MPEG-2 video and PCM by ffmpeg's stream indexes. Its JSON form is stored.
 type Index map[int]IndexedStream
 
 // IndexedStream is an element of Index.
@@ -47,14 +47,15 @@ type clock struct {
 
 // addElement fails with container.ErrUnsupported if it cannot tell the time of element.
 func (c *clock) addElement(reader *container.Reader, element Element) (container.Sample, error) {
-	sample := container.Sample{Offset: element.Start, Size: element.Length(), PTS: c.ticks, Duration: element.Length(), IsKeyframe: true}
+	size := element.Length()
+	sample := container.Sample{Offset: element.Start, Size: size, PTS: c.ticks, Duration: size, IsKeyframe: true}
 	if !element.IsPicture {
-		if c.ticks += sample.Duration; sample.Size > maxSoundBytes {
+		if c.ticks += size; size > maxSoundBytes {
 			return sample, container.ErrUnsupported
 		}
 		return sample, nil
 	}
-	head, err := reader.ReadRange(element.Start, min(element.Length(), container.PacketPrefixBytes))
+	head, err := reader.ReadRange(element.Start, min(size, container.PacketPrefixBytes))
 	if err != nil {
 		return sample, err
 	}
@@ -155,7 +156,8 @@ func (i Index) FindExcerpt(
 	}
 	page, err := loadPage(stream.Page)
 	// The pictures that are presented before a keyframe refer to the GOP before it.
-	start, end := stream.Timescale.ConvertToTicks(timeRange.Start-endMargin), stream.Timescale.ConvertToTicks(timeRange.End+endMargin)
+	start := stream.Timescale.ConvertToTicks(timeRange.Start - endMargin)
+	end := stream.Timescale.ConvertToTicks(timeRange.End + endMargin)
 	var first, last container.Sample
 	for last = range container.DecodeSamples(page) {
 		if last.PTS <= max(start, 0) {
