@@ -2,8 +2,10 @@ package ffmpeg
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -102,6 +104,37 @@ func TestInheritedSetsThatStillParse(t *testing.T) {
 				require.True(t, splice.MatchesGOP(t, index, title.playSegment(t, segment.Track360p, index)), "segment %d", index)
 			}
 		})
+	}
+}
+
+// shortenNALLengths gives the NAL units of an MP4 file 2-byte lengths. Trailing zeros keep the size of each packet.
+func shortenNALLengths(t *testing.T, content []byte) {
+	file, err := mp4.DecodeFile(bytes.NewReader(content))
+	require.NoError(t, err)
+	packets := content[file.Mdat.PayloadAbsoluteOffset():][:len(file.Mdat.Data)]
+	for unit := range h264.ListUnits(slices.Clone(packets), h264.LengthSize) {
+		packets = packets[copy(packets, slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(unit)+2)), unit, []byte{0, 0})):]
+	}
+	for boxType, offset := range map[string]int{"avcC": 4, "hvcC": 21} {
+		if index := bytes.LastIndex(content, []byte(boxType)); index >= 0 {
+			content[index+len(boxType)+offset] &^= 2
+		}
+	}
+}
+
+func TestInheritedSetsWithShortNALLengths(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"h264.mp4", "hevc.mp4"} {
+		splice := newSplice(name, 0, 0)
+		content := splice.Generate(t, name)
+		shortenNALLengths(t, content)
+		for _, content := range [][]byte{content, slices.Concat(content, []byte("\x00\x00\x00\x00free"), make([]byte, overBudgetBytes))} {
+			title := probeTitle(t, content)
+			for _, index := range []int{18, 10, 3} {
+				require.True(t, splice.MatchesGOP(t, index, title.playSegment(t, segment.Track360p, index)),
+					"segment %d of %s with %d bytes", index, name, len(content))
+			}
+		}
 	}
 }
 

@@ -36,21 +36,23 @@ func (r *titleReader) AddPacketRepair(content *container.Reader, excerpt *contai
 		if container.AbsorbPadding(payload, video.NALLengthSize); stream == nil {
 			return payload
 		}
-		if needsCheck && stream.SummarizePacket(payload, 0, false).HasOtherSets(knownSets) {
+		units := h264.ConvertLengths(payload, stream.LengthSize, h264.LengthSize)
+		if needsCheck && stream.SummarizePacket(units, 0, false).HasOtherSets(knownSets) {
 			needsCheck = false
 			r.gate.startCheck(func() error { return reader.IgnoreDamage(r.checkNextKeyframe(excerpt, stream)) })
 		}
 		if pendingSets != nil && video.Codec == "h264" {
-			payload = h264.InsertParameterSets(payload, pendingSets)
+			units = h264.InsertParameterSets(units, pendingSets)
+			payload = h264.ConvertLengths(units, h264.LengthSize, stream.LengthSize)
 		} else if pendingSets != nil {
-			payload = append(h264.JoinUnits(pendingSets), payload...)
+			payload = append(h264.ConvertLengths(h264.JoinUnits(pendingSets), h264.LengthSize, stream.LengthSize), payload...)
 		}
-		if pendingSets = nil; video.Codec != "h264" || !h264.IsSliceless(payload) {
+		if pendingSets = nil; video.Codec != "h264" || !h264.IsSliceless(units) {
 			return payload
 		}
 		// ffmpeg reports a packet without a picture as a decoding error.
 		sets := h264.NewParameterSets(nil)
-		sets.AddPacket(payload)
+		sets.AddPacket(units)
 		pendingSets = sets.ListUnits()
 		return nil
 	}
@@ -64,10 +66,10 @@ func (r *titleReader) inspectKeyframes(
 ) (ownSets [][]byte) {
 	origin, samples := r.Data.Description.Origin, excerpt.Samples
 	start := getSampleTime(excerpt, 0) - origin
-	if keyframe, err := excerpt.ReadPayload(content, samples[0]); err != nil {
+	if keyframe, err := readUnits(content, excerpt, stream, samples[0]); err != nil {
 		r.assumeKnownSets(seek{instant: start, offset: samples[0].Offset})
 		return nil
-	} else if r.inspectFirstKeyframe(keyframe, samples[0].Offset, start) && !r.fitsSets(content, excerpt, initialSets) {
+	} else if r.inspectFirstKeyframe(keyframe, samples[0].Offset, start) && !r.fitsSets(content, excerpt, stream, initialSets) {
 		r.assumeNoSetsBetweenKeyframes()
 	}
 	end := start
@@ -93,12 +95,18 @@ func (r *titleReader) inspectKeyframes(
 	return ownSets
 }
 
+// readUnits returns the packet of sample with lengths of h264.LengthSize.
+func readUnits(content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, sample container.Sample) ([]byte, error) {
+	payload, err := excerpt.ReadPayload(content, sample)
+	return h264.ConvertLengths(payload, stream.LengthSize, h264.LengthSize), err
+}
+
 // summarizeHead reads the packet of sample up to its first slice.
 func summarizeHead(
 	content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, sample container.Sample,
 ) (packet inheritance.Packet, _ error) {
 	for _, sample.Size = range []int64{min(sample.Size, container.PacketPrefixBytes), sample.Size} {
-		payload, err := excerpt.ReadPayload(content, sample)
+		payload, err := readUnits(content, excerpt, stream, sample)
 		if packet = stream.SummarizePacket(payload, 0, sample.IsKeyframe); err != nil || packet.HasSlice() {
 			return packet, err
 		}
@@ -113,16 +121,16 @@ func (r *titleReader) inspectFirstKeyframe(payload []byte, offset int64, instant
 		!packet.NeedsEarlierSets() {
 		return false
 	}
-	isOpenGOP := video.Codec == "h264" && container.HasNonIDRSlice(payload, video.NALLengthSize)
+	isOpenGOP := video.Codec == "h264" && container.HasNonIDRSlice(payload, h264.LengthSize)
 	r.assumeKnownSets(seek{instant: instant, offset: offset, isOpenGOP: isOpenGOP})
 	return true
 }
 
 // fitsSets is false if the first packets of H.264 do not parse with units. The decoder does not report every such mismatch.
-func (r *titleReader) fitsSets(content *container.Reader, excerpt *container.Excerpt, units [][]byte) bool {
+func (r *titleReader) fitsSets(content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, units [][]byte) bool {
 	sets, samples := h264.NewParameterSets(units), excerpt.Samples[:min(len(excerpt.Samples), parsedPacketCount)]
 	return r.Data.Description.Video.Codec != "h264" || !slices.ContainsFunc(samples, func(sample container.Sample) bool {
-		payload, err := excerpt.ReadPayload(content, sample)
+		payload, err := readUnits(content, excerpt, stream, sample)
 		sets.AddPacket(payload)
 		return err == nil && !sets.CanParsePacket(payload)
 	})
@@ -147,7 +155,7 @@ func (r *titleReader) checkNextKeyframe(decoded *container.Excerpt, stream *inhe
 		}
 		var packets []inheritance.Packet
 		for index, sample := range excerpt.Samples[:min(count, len(excerpt.Samples))] {
-			payload, err := excerpt.ReadPayload(content, sample)
+			payload, err := readUnits(content, excerpt, stream, sample)
 			if err != nil {
 				return err
 			}

@@ -38,6 +38,18 @@ func JoinUnits(units [][]byte) (packet []byte) {
 	return packet
 }
 
+// ConvertLengths returns packet with NAL unit lengths of newSize bytes instead of oldSize. Each unit must fit newSize.
+func ConvertLengths(packet []byte, oldSize, newSize int) (converted []byte) {
+	if oldSize == newSize {
+		return packet
+	}
+	for unit := range ListUnits(packet, oldSize) {
+		length := binary.BigEndian.AppendUint32(nil, uint32(len(unit)))
+		converted = append(append(converted, length[LengthSize-newSize:]...), unit...)
+	}
+	return converted
+}
+
 // TrimPadding removes the zero bytes that can follow a NAL unit.
 func TrimPadding(unit []byte) []byte { return bytes.TrimRight(unit, "\x00") }
 

@@ -45,12 +45,6 @@ func NewParameterSets(units [][]byte) *ParameterSets {
 	return sets
 }
 
-// ParseConfiguration returns the parameter sets of an AVC decoder configuration record with 4-byte NAL unit lengths.
-func ParseConfiguration(configuration []byte) (*ParameterSets, error) {
-	record, err := avc.DecodeAVCDecConfRec(configuration)
-	return NewParameterSets(slices.Concat(record.SPSnalus, record.PPSnalus)), err
-}
-
 // addUnit takes the next NAL unit of any type. It reports whether that is a parameter set which differs from the known ones.
 func (s *ParameterSets) addUnit(unit []byte) (isChange bool) {
 	if len(unit) == 0 || !isParameterSet(unit) {

@@ -30,27 +30,35 @@ type unit struct {
 type Stream struct {
 	// ConfiguredSets holds the parameter sets of the container.
 	ConfiguredSets [][]byte
+	// LengthSize is the size of the NAL unit lengths in the container, or 0 for a byte stream. The methods expect h264.LengthSize.
+	LengthSize int
 
-	parseKeys func(data []byte) (key, parent setKey)
-	// marksKeyframe is set only by NewByteStream.
+	parseKeys     func(data []byte) (key, parent setKey)
 	marksKeyframe func(data []byte) bool
 }
 
-// ParseStream returns nil unless configuration is a record of H.264 or HEVC with 4-byte NAL unit lengths. codec is ffmpeg's name.
+// ParseStream returns nil unless configuration is a record of H.264 or HEVC. codec is ffmpeg's name.
 func ParseStream(codec string, configuration []byte) *Stream {
-	if codec == "h264" {
-		if sets, err := h264.ParseConfiguration(configuration); err == nil {
-			return &Stream{ConfiguredSets: sets.ListUnits(), parseKeys: parseH264Keys}
-		}
-	}
-	if codec != "hevc" {
+	const lengthSizeMask = h264.LengthSize - 1
+	offset, hasField := map[string]int{"h264": 4, "hevc": 21}[codec]
+	if !hasField || offset >= len(configuration) {
 		return nil
+	}
+	stream := NewByteStream(codec)
+	stream.LengthSize, configuration = int(configuration[offset]&lengthSizeMask)+1, slices.Clone(configuration)
+	configuration[offset] |= lengthSizeMask // The library refuses other sizes.
+	if codec == "h264" {
+		record, err := avc.DecodeAVCDecConfRec(configuration)
+		if err != nil {
+			return nil
+		}
+		stream.ConfiguredSets = h264.NewParameterSets(slices.Concat(record.SPSnalus, record.PPSnalus)).ListUnits()
+		return stream
 	}
 	record, err := hevc.DecodeHEVCDecConfRec(configuration)
-	if err != nil || record.LengthSizeMinusOne+1 != h264.LengthSize {
+	if err != nil {
 		return nil
 	}
-	stream := &Stream{parseKeys: parseHEVCKeys}
 	for _, data := range slices.Concat(
 		record.GetNalusForType(hevc.NALU_VPS), record.GetNalusForType(hevc.NALU_SPS), record.GetNalusForType(hevc.NALU_PPS),
 	) {

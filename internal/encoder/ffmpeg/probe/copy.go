@@ -28,17 +28,20 @@ func (s Scanner) CopyVideo(ctx context.Context, visit func(*container.Packet) er
 // readFLVPackets passes each codec configuration as a packet without a slice.
 func readFLVPackets(output io.Reader, visit func(*container.Packet) error) error {
 	var configuration []byte
+	lengthSize := h264.LengthSize
 	for reader := flv.NewReader(output); ; {
 		packet, err := reader.ReadPacket()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil && !bytes.Equal(configuration, reader.Configuration) {
-			if configuration = reader.Configuration; inheritance.ParseStream("h264", configuration) != nil {
-				err = visit(&container.Packet{Headers: h264.JoinUnits(inheritance.ParseStream("h264", configuration).ConfiguredSets)})
+			configuration = reader.Configuration
+			if stream := inheritance.ParseStream("h264", configuration); stream != nil {
+				lengthSize, err = stream.LengthSize, visit(&container.Packet{Headers: h264.JoinUnits(stream.ConfiguredSets)})
 			}
 		}
 		if err == nil {
-			err = visit(&container.Packet{Sample: container.Sample{IsKeyframe: packet.IsKeyframe}, Headers: packet.Data})
+			headers := h264.ConvertLengths(packet.Data, lengthSize, h264.LengthSize)
+			err = visit(&container.Packet{Sample: container.Sample{IsKeyframe: packet.IsKeyframe}, Headers: headers})
 		}
 		if err != nil {
 			return err
