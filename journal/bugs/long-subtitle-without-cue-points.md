@@ -19,7 +19,7 @@ sign of a long subtitle, so the wait could not be narrowed, and it was removed.
 
 **Cost.** A source over 32 MiB whose subtitles have no cue points is read once more as a whole. Not measured.
 
-**Test.** TestLongSubtitleWithoutCuePointsInALargeSource. TestBoundedSearchesOfALargeSourceAreWarnings no longer expects a warning for 41 MB, which the probe now scans.
+**Test.** TestLongSubtitleWithoutIndexedDurationsInALargeSource. TestBoundedSearchesOfALargeSourceAreWarnings no longer expects a warning for 41 MB, which the probe now scans.
 `matroska_long_subtitle_before_audit` is expected to fail.
 
 **Closed** by [the publish gate](../publish-gate.md): the track waits after all, since a late subtitle is better than a wrong one, and `playhead index` removes the wait. `TestSeekIntoALongSubtitleWithoutCuePoints` covers it.

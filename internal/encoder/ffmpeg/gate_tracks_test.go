@@ -19,24 +19,26 @@ func (title *testTitle) playCues(t *testing.T, index int) string {
 	return string(file)
 }
 
-func TestLongSubtitleWithoutCuePointsInALargeSource(t *testing.T) {
+func TestLongSubtitleWithoutIndexedDurationsInALargeSource(t *testing.T) {
 	t.Parallel()
 	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
 	const text = "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"
 	// The video has 11.5 MB for each second.
 	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=25:d=12 -c:v rawvideo"))
-	title := probeTitle(t, mergeMatroska(t, "%s --cues 0:none %s", video, writeTemporaryFile(t, "a.srt", []byte(text))))
-	file, scans, err := title.buildSegment(t, firstSubtitleTrack, 0)
-	require.NoError(t, err)
-	require.Contains(t, string(file), longCue)
-	require.Empty(t, scans.started, "the search has reached the start of the source")
-	require.Contains(t, title.playCues(t, 4), longCue)
-	require.NotContains(t, title.playCues(t, 5), "long")
+	for _, options := range []string{"--cues 0:none", "--engage no_cue_duration"} {
+		title := probeTitle(t, mergeMatroska(t, "%s %s %s", video, options, writeTemporaryFile(t, "a.srt", []byte(text))))
+		file, scans, err := title.buildSegment(t, firstSubtitleTrack, 0)
+		require.NoError(t, err)
+		require.Contains(t, string(file), longCue)
+		require.Empty(t, scans.started, "the search has reached the start of the source")
+		require.Contains(t, title.playCues(t, 4), longCue, options)
+		require.NotContains(t, title.playCues(t, 5), "long")
 
-	file, scans, err = title.indexSource(t).buildSegment(t, firstSubtitleTrack, 4)
-	require.NoError(t, err)
-	require.Contains(t, string(file), longCue)
-	require.Empty(t, scans.started)
+		file, scans, err = title.indexSource(t).buildSegment(t, firstSubtitleTrack, 4)
+		require.NoError(t, err)
+		require.Contains(t, string(file), longCue)
+		require.Empty(t, scans.started)
+	}
 }
 
 func TestLongCaptionOfALargePaddedTrackIsInAllItsSegments(t *testing.T) {

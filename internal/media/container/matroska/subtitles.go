@@ -30,7 +30,7 @@ const (
 
 // SubtitleTrack holds what is needed to read subtitle blocks without ffmpeg.
 type SubtitleTrack struct {
-	// CuePage holds the time, duration and cluster offset of each block. It is nil if the muxer did not index them.
+	// CuePage holds the time, duration and cluster offset of each block. It is nil if the muxer has indexed no duration.
 	CuePage *uint32 `output:"-"`
 	// LongCues holds the blocks that a search without CuePage would miss, unless AwaitsLongCues: see Findings.
 	LongCues       []container.Sample `json:",omitempty"`
@@ -44,7 +44,8 @@ func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pa
 	if bytes.HasPrefix(entry.findChild(idCodecID), []byte("S_TEXT/WEBVTT")) {
 		stream.Codec = subtitles.CodecText
 	}
-	if page := m.encodeCues(entry.getInteger(idTrackNumber)); len(page) > 0 {
+	page := m.encodeCues(entry.getInteger(idTrackNumber))
+	if slices.ContainsFunc(slices.Collect(container.DecodeSamples(page)), func(cue container.Sample) bool { return cue.Duration > 0 }) {
 		track.CuePage = new(pages.AddPages(page))
 	}
 	const blockScope = 1
