@@ -56,3 +56,5 @@ of 313 MB in S3, the right version was served 23 s after the first probe of the 
 
 ## Later
 [Sealed titles, containers without an index, and the time before an audit ends](bugs/inherited-parameter-sets.md).
+
+The audits described here have since become [one scan](index-pass.md), for which [jobs wait](publish-gate.md).

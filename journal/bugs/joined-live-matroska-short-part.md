@@ -17,5 +17,7 @@ and so does an EBML header in the first 6 MiB. The review compares the passages.
 The probe now searches for an EBML header between two samples if, at the mean bit rate, those bytes last as long as all before them. It does so only in the first
 64 MiB, so it reads no more than for a small file. `TestLargeLiveRecordingAfterAShortOneWithAHigherBitrate` shows it.
 
-**Open.** That attempt misses a join after 64 MiB, and a second part whose timestamps start late or whose start has a low bit rate. A search of every byte would read each
-ordinary live recording whole. `TestLargeLiveRecordingWhoseTimestampsStartAfterThoseOfAShortOne` is expected to fail.
+**That failed too.** It missed a join after 64 MiB, and a second part whose timestamps start late or whose start has a low bit rate. No sample can exclude a join.
+
+**Final fix.** The probe reads a live or truncated recording whole, with the [index pass's scanner](../index-pass.md), and the sampling is deleted. The first play of such a
+title waits for that read: 7 s for 2 GB of GCM chunks at 80 MB/s for each request. `TestLargeLiveRecordingWhoseTimestampsStartAfterThoseOfAShortOne` shows it.

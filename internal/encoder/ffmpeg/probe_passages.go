@@ -31,6 +31,11 @@ const (
 // each, or of the whole source, if the search of a transport stream can have missed a passage.
 func (p *titleProbe) findPassages(ctx context.Context) (passages []container.Passage, programs []mpeg.Program, err error) {
 	content := source.NewReader(ctx, p.file)
+	if format := p.data.Description.Format; p.pass != nil && p.facts == nil && p.tables == nil && p.metadata == nil &&
+		format != "avi" && format != "mxf" {
+		// The search reads all of such a container in order, and so does ffprobe later.
+		content, p.source = p.pass.OpenView(), p.openWholeSource(ctx)
+	}
 	switch description, reader := p.data.Description, container.NewReader(content); {
 	case p.tables != nil:
 		passages = p.tables.ListPassages()

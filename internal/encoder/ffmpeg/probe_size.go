@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -42,7 +43,11 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) (err error) {
 	case isListed:
 		keyframes, err = sampler.decodeKeyframes(ctx, changes)
 	case p.readsEveryPacket:
-		keyframes, err = p.newScanner().ListFrameFormats(ctx)
+		scanner := p.newScanner()
+		if !p.data.Description.IsMPEG() {
+			scanner.Source = p.openWholeSource(ctx)
+		}
+		keyframes, err = scanner.ListFrameFormats(ctx)
 	default:
 		keyframes, err = sampler.sampleKeyframes(ctx, p.listDensestKeyframes())
 	}
@@ -52,6 +57,11 @@ func (p *titleProbe) adoptLargestPicture(ctx context.Context) (err error) {
 		video.AdoptFormat(largest.FrameFormat)
 	}
 	return reader.IgnoreDamage(err)
+}
+
+// openWholeSource returns p.source with the usual read-ahead, for a process that reads all of it. It omits any MPEG layout.
+func (p *titleProbe) openWholeSource(ctx context.Context) *io.SectionReader {
+	return mp4.ApplyPatches(source.NewReader(ctx, p.file), p.data.Patches)
 }
 
 // listDensestKeyframes returns the times of the indexed keyframes, or GOPs, with most bytes. A larger picture needs more.

@@ -148,6 +148,8 @@ func FuzzScan(f *testing.F) {
 		video := &media.Video{Stream: media.Stream{ID: 0x100, Codec: codecs[int(selector)/len(formats)%len(codecs)]}}
 		if format == media.FormatMPEGPS {
 			video.ID = 0x1E0
+		} else if video.Codec == "hevc" && (format == "avi" || format == "mxf") {
+			return // ffmpeg reads those packets.
 		}
 		description := &media.Description{Format: format, Video: video, Listed: []media.ListedStream{{Type: "video"}}}
 		data, file := &reader.TitleData{Description: description}, &memoryFile{data: content}
