@@ -45,6 +45,7 @@ paths:
       summary: Describe the current version of a title. The first request waits for its probe.
       parameters:
         - {$ref: "#/components/parameters/id"}
+        - {$ref: "#/components/parameters/session"}
         - {name: X-Forwarded-Prefix, in: header, schema: {type: string}, description: "A proxy's path prefix, for the title's URLs."}
       responses:
         "200":
@@ -592,6 +593,10 @@ components:
         hot_titles:
           type: array
           items: {type: object, properties: {id: {type: string}, name: {type: string}, viewer_count: {type: integer}}}
+        damaged_titles:
+          description: The titles in which workers have met damage within a day, latest first. Each scheduler keeps 1,000, in memory.
+          type: array
+          items: {type: object, properties: {id: {type: string}, name: {type: string}, detail: {type: string}, age_s: {type: number}}}
         gateway: {$ref: "#/components/schemas/GatewayStatus"}
         store: {$ref: "#/components/schemas/StoreStatus"}
         errors: {type: array, items: {type: string}}
@@ -674,7 +679,7 @@ components:
             required: [track, state]
             properties:
               track: {$ref: "#/components/schemas/TrackName"}
-              state: {type: string, enum: [ready, undemanded, ineligible]}
+              state: {type: string, enum: [ready, scanning, undemanded, ineligible]}
               index: {type: integer}
               reason: {type: string, description: Why the track is ineligible.}
         segments:
@@ -684,7 +689,7 @@ components:
             required: [track, state]
             properties:
               track: {$ref: "#/components/schemas/TrackName"}
-              state: {type: string, enum: [ready, encoding, queued, failed, undemanded]}
+              state: {type: string, enum: [ready, encoding, scanning, queued, failed, undemanded]}
               scheduler: {type: string}
               tier: {$ref: "#/components/schemas/Tier"}
               viewer_count: {type: integer}

@@ -70,6 +70,11 @@ func (c *Client) GetTitle(ctx context.Context, id string) (*Title, error) {
 	return fetchJSON[Title](ctx, c, http.MethodGet, "/v1/titles/"+url.PathEscape(id), nil)
 }
 
+// GetSessionTitle is GetTitle for a session. If that has played, its probe precedes those of newcomers under overload.
+func (c *Client) GetSessionTitle(ctx context.Context, id, sessionID string) (*Title, error) {
+	return fetchJSON[Title](ctx, c, http.MethodGet, "/v1/titles/"+url.PathEscape(id)+"?session="+url.QueryEscape(sessionID), nil)
+}
+
 // GetTimeline returns which segments of a title are ready, being encoded and demanded.
 func (c *Client) GetTimeline(ctx context.Context, id string) (*Timeline, error) {
 	return fetchJSON[Timeline](ctx, c, http.MethodGet, "/v1/titles/"+url.PathEscape(id)+"/timeline", nil)

@@ -77,7 +77,7 @@ func (r *replay) waitForTitle(ctx context.Context, session *session, titleIndex 
 	if state.document == nil {
 		exchange := Exchange{Method: http.MethodGet}
 		r.sendUntilSuccess(ctx, session, &exchange, func(ctx context.Context, gateway *client.Client) (err error) {
-			state.document, err = gateway.GetTitle(ctx, title.ID)
+			state.document, err = gateway.GetSessionTitle(ctx, title.ID, session.id)
 			return err
 		})
 	}

@@ -91,7 +91,7 @@ func (s *server) lookUpName(c *call, name string) ([]string, error) {
 
 func (s *server) getTitle(c *call) error {
 	prefix, err := parsePathPrefix(c.request.Header)
-	if err != nil {
+	if err := cmp.Or(err, c.selectSession(c.query.Get("session"))); err != nil {
 		return err
 	}
 	title, manifest, err := s.resolveAllTracks(c, s.resolvePlayableVersion)

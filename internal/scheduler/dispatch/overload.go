@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -14,8 +16,11 @@ type queueClass int
 
 // The classes are in the order in which a cursor passes through them.
 const (
+	// classWaitingProbe holds the probes while remuxes and scans fill the workers, and gets no claims. The
+	// viewer of an original states no other demand, so this is its admission.
+	classWaitingProbe queueClass = iota
 	// classBulk holds the requests of download tools. Its floor leaves them the capacity that viewers do not need.
-	classBulk queueClass = iota
+	classBulk
 	// classSeeking holds the first segment after a play or seek. Its floor lets it be late before playback stalls.
 	classSeeking
 	// classPlaying holds work for viewers whose playback would stall without it. It has no floor.
@@ -41,6 +46,11 @@ const (
 	viewerCredit    = 4 * time.Second
 	maxViewerCredit = time.Minute
 
+	// Probes wait while remuxes, scans and probes use maxRemuxLoad of the slots, or maxOverloadRemuxLoad once they queue.
+	// A burst of plays ends, but a lasting load above the second delays seeks: see journal/scans-and-index-claims.md.
+	maxRemuxLoad, maxOverloadRemuxLoad = 0.85, 0.7
+	// probeLoad is the share of a slot that a play uses while it starts.
+	probeLoad = 0.15
 	// overloadWait is the queueing time of a must segment that indicates overload.
 	overloadWait = 2 * time.Second
 	// overloadHold is the time for which that state lasts after its cause.
@@ -50,6 +60,8 @@ const (
 
 func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
+	case current.track.id == segment.TrackManifest && owner.Session.Stage != demand.Playing && q.isRemuxBound():
+		return classWaitingProbe
 	case owner.session.isBulk():
 		return classBulk
 	case owner.findTier(current.index) != demand.Must:
@@ -60,6 +72,14 @@ func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	default:
 		return classSeeking
 	}
+}
+
+// isRemuxBound reports whether new probes wait. A backlog would restart all at once, so those in progress count too.
+func (q *workQueue) isRemuxBound() bool {
+	if q.hasProbeBacklog && q.remuxSlots > 0 {
+		return q.remuxSlots+probeLoad*float64(q.probeCount) > maxOverloadRemuxLoad*float64(q.slotCount)
+	}
+	return q.remuxSlots > maxRemuxLoad*float64(q.slotCount)
 }
 
 // limitUrgency applies the floor of class to slack.
@@ -92,6 +112,9 @@ func (q *workQueue) detectOverload() {
 	if q.ledger.GetSums().WaitingCount == 0 {
 		q.noneWaitingAt = q.now
 	}
+	q.hasProbeBacklog = slices.ContainsFunc(q.queues[:], func(queue timeheap.Heap[*cursor]) bool {
+		return len(queue) > 0 && queue[0].Value.track.id == segment.TrackManifest && q.now-queue[0].Value.entersAt > overloadWait
+	})
 	q.hasLateWork = q.hasQueuedLongerThan(demand.MustDeadline)
 	if q.now-q.noneWaitingAt > overloadWait || q.hasQueuedLongerThan(overloadWait) {
 		q.overloadedUntil = q.now + overloadHold

@@ -80,7 +80,8 @@ func (q *workQueue) expediteIfInputBound(queued *cursor) {
 }
 
 func (q *workQueue) isInputBoundMustWork(queued *cursor) bool {
-	return queued.node.Owner != nil && q.planner.isInputBound(queued.track) && queued.track.isUntried(queued.index) &&
+	return queued.node.Owner != nil && queued.node.Owner != &q.queues[classWaitingProbe] &&
+		q.planner.isInputBound(queued.track) && queued.track.isUntried(queued.index) &&
 		queued.viewer.findTier(queued.index) == demand.Must && !queued.viewer.session.isBulk()
 }
 

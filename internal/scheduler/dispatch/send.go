@@ -46,6 +46,9 @@ func (t *leaseTable) grantClaim(holder *worker, first *cursor, planned claim.Cla
 		t.pool.rankWorker(holder)
 	}
 	planned.NeedsCompleteProbe = planned.Track.Kind() == segment.KindMetadata && t.needsCompleteProbe(holder, first)
+	if planned.Track == segment.TrackManifest {
+		t.probeCount++
+	}
 	planned.ID = t.allocateClaimIDs(1 + len(planned.NextParts))
 	assignment := t.pool.editAssignment(holder)
 	assignment.Claims = append(assignment.Claims, planned)
