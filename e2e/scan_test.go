@@ -18,6 +18,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/objectserver"
+	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/s3test"
@@ -111,6 +112,32 @@ func TestOriginalsAreScannedWhileNoSchedulerRuns(t *testing.T) {
 		_, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: title.Original.FormatSegmentURL(index)})
 		require.NoError(t, err)
 	}
+}
+
+func TestAnIndexedTitleNeedsNoProbeOrScanAfterARestartUntilItIsPurged(t *testing.T) {
+	server, dataDirectory, id := startHeadServer(t), t.TempDir(), segment.EncodeTitleID("1/film.mp4")
+	cluster := startClusterIn(t, dataDirectory, "s3://archive", "--workers", "1")
+	runProgram(t, playheadPath, "index", "--gateway", cluster.Gateways[0], "--ids", id)
+	require.NoError(t, cluster.Stop())
+	cluster = startClusterIn(t, dataDirectory, "s3://archive", "--workers", "1")
+	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
+	server.headCount.Store(0)
+	title, err := gateway.GetTitle(t.Context(), id)
+	require.NoError(t, err)
+	require.True(t, title.IsIndexed)
+	_, err = gateway.GetSegment(t.Context(), client.SegmentRequest{URL: title.Original.FormatSegmentURL(60)})
+	require.NoError(t, err)
+	require.Zero(t, server.headCount.Load())
+	claimCount, err := cluster.SumMetric(t.Context(), launcher.RoleScheduler, "playhead_scheduler_claims_total")
+	require.NoError(t, err)
+	require.Zero(t, claimCount)
+
+	runProgram(t, playheadPath, "purge", "--data-dir", dataDirectory, "1/film.mp4")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		title, err := gateway.GetTitle(t.Context(), id)
+		require.NoError(collector, err)
+		require.False(collector, title.IsIndexed)
+	}, 10*time.Second, serverPollInterval)
 }
 
 func TestStatusNamesATitleWhoseOriginalIsDamaged(t *testing.T) {
