@@ -28,6 +28,9 @@ passed one segment late, on the wrong worker. Linear play of 200 s then read 36 
 - After a supersession the same result is stored for the next generation. Otherwise its first viewer would wait for a second read of the whole source.
 - Records are a sequence, because a missing chunk can return without a new revision.
 - `is_slow` comes from two timed segments. The scheduler's cost model knows no codec or picture size, and nothing in a new cluster. The price is about 3 CPU seconds for each title.
+- Wrong guess: that a cluster at 70% load has idle slots. The look-ahead of seeking viewers fills them all, and an index job got no result in 290 s at a load of 0.66.
+  Jobs now have a share of 2% of their own. In that of background work, one pass of minutes would have stopped all other turns for as long as it took to repay. Ranking jobs ahead of
+  far look-ahead would give them more, but passes cannot be cut short, so it needs a cap on their slots. That was not tried.
 - Remuxes take no slot, so they cannot preempt a pass. It sleeps three quarters of the time while one runs. The worker's CPU time also stopped measuring remuxes, so during a pass their earlier cost is used.
 
 ## Damaged titles and quarantine

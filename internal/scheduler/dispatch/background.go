@@ -78,6 +78,7 @@ func (b *backgroundState) updateWaitingTitles(now time.Duration, recentClaimCoun
 }
 
 func (q *workQueue) accrueBackgroundBudgets() {
+	q.accrueJobShare()
 	state := &q.background
 	slotShare := backgroundShare * float64(q.slotCount) / float64(state.schedulerCount)
 	state.timeCredit = min(state.timeCredit+time.Duration(slotShare*float64(claim.TickInterval)),

@@ -46,15 +46,60 @@ func (q *workQueue) canClaimJob() bool {
 	return len(q.jobs) > 0 && !q.storeBackpressure.IsBusy[demand.Background] && q.canPublishFarWork()
 }
 
-// claimIdleWork gives holder a claim for the oldest demand of a job, or else background work, and reports whether there was one.
+// claimIdleWork gives holder the work of a job, or else background work, and reports whether there was any.
 func (q *workQueue) claimIdleWork(holder *worker) bool {
+	return q.claimJob(holder, claim.BackgroundSlack) != nil || q.claimBackground(holder, claim.BackgroundSlack)
+}
+
+// claimJob gives holder a claim for the oldest demand of a job. It can return nil.
+func (q *workQueue) claimJob(holder *worker, slack time.Duration) *lease {
 	for q.canClaimJob() {
 		oldest := q.jobs[0]
 		if first := q.findBackgroundCursor(oldest.Value); first == nil {
 			oldest.Remove()
-		} else if q.leases.sendClaim(holder, first, q.planner.planClaim(holder, first, claim.BackgroundSlack)).isEncoding() {
-			return true
+		} else if granted := q.leases.sendClaim(holder, first, q.planner.planClaim(holder, first, slack)); granted.isEncoding() {
+			return granted
 		}
 	}
-	return q.claimBackground(holder, claim.BackgroundSlack)
+	return nil
+}
+
+// jobShare is a second backgroundShare, because the look-ahead of seeking viewers leaves no slot idle from about half
+// the capacity on. Its claims are charged while they run, since the time of a pass is unknown.
+type jobShare struct {
+	credit time.Duration
+	leases []*lease
+}
+
+func (q *workQueue) computeJobSlots() float64 {
+	return backgroundShare * float64(q.slotCount) / float64(q.ledger.CountSchedulers())
+}
+
+func (q *workQueue) accrueJobShare() {
+	share := &q.jobShare
+	share.leases = slices.DeleteFunc(share.leases, (*lease).hasEnded)
+	share.credit += time.Duration((q.computeJobSlots() - float64(len(share.leases))) * float64(claim.TickInterval))
+	share.credit = min(share.credit, time.Duration(q.computeJobSlots()*float64(maxCarryOver)))
+}
+
+func (l *lease) hasEnded() bool { return !l.isEncoding() || !slices.Contains(l.holder.leases, l) }
+
+func (q *workQueue) isJobShareDue() bool {
+	if q.jobShare.credit <= 0 || !q.canClaimJob() || q.ledger.IsStoreSaturated() {
+		return false
+	}
+	q.jobShare.leases = slices.DeleteFunc(q.jobShare.leases, (*lease).hasEnded)
+	return float64(len(q.jobShare.leases)) < q.computeJobSlots()
+}
+
+// claimJobShare reports whether the share was due, and has given holder a claim.
+func (q *workQueue) claimJobShare(holder *worker) bool {
+	if !q.isJobShareDue() {
+		return false
+	}
+	granted := q.claimJob(holder, shareClaimSlack)
+	if granted != nil {
+		q.jobShare.leases = append(q.jobShare.leases, granted)
+	}
+	return granted != nil
 }

@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -128,4 +130,31 @@ func TestNewcomersProbesWaitWhileRemuxesFillTheWorkers(t *testing.T) {
 	require.Empty(t, reportLoad(0.9))
 	require.Empty(t, reportLoad(0.8), "a backlog lowers the limit")
 	require.Len(t, reportLoad(0.6), 1, "a probe in progress counts as load")
+}
+
+func TestAJobGetsItsShareWhileLookAheadWorkTakesEverySlot(t *testing.T) {
+	const slotCount, passTime, duration = 10, time.Second, 50 * time.Second
+	h := newSchedulerHarness(t, dispatch.Config{})
+	for id := range demand.ID(100) {
+		h.stateDemand(100+id, demand.BuildIndexDemand(newTitle(fmt.Sprint("indexed-", id)), 0, demand.Background))
+	}
+	var passes []claim.Claim
+	var passEndsAt time.Duration
+	h.advanceTime(duration, func() []claim.Claim {
+		if len(passes) > 0 && h.now == passEndsAt {
+			h.completeClaim(passes[len(passes)-1], passTime)
+		}
+		viewer := newDemand(fmt.Sprint("played-", h.now), 0, 0)
+		viewer.Windows = []demand.Window{{Tier: demand.Soon, Range: segment.Range{Start: 20, End: 21}}}
+		h.stateDemand(1, viewer)
+		busySlots := slices.Repeat(claim.Slots{time.Second}, slotCount)
+		for _, granted := range h.sendReport(1, claim.Report{Slots: busySlots, RequestCount: 1}) {
+			if granted.Track == segment.TrackIndexRecord {
+				require.True(t, claim.CanPreempt(-time.Millisecond, time.Second, granted.Slack))
+				passes, passEndsAt = append(passes, granted), h.now+passTime
+			}
+		}
+		return nil
+	})
+	require.InDelta(t, 0.022, float64(len(passes))*passTime.Seconds()/(slotCount*duration.Seconds()), 0.003)
 }

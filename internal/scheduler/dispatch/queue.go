@@ -28,7 +28,8 @@ type workQueue struct {
 	queues     [classCount]timeheap.Heap[*cursor]
 	background backgroundState
 	// jobs holds the demands with IsJob that may have a claimable segment, oldest first.
-	jobs timeheap.Heap[*viewer]
+	jobs     timeheap.Heap[*viewer]
+	jobShare jobShare
 	// inputBound lists the cursors for pushInputBoundClaims.
 	inputBound []*cursor
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
