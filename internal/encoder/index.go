@@ -8,7 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-// ErrNeedsFullProbe means that segments depend on packets that the probe has not read. The next version needs Indexer.IndexSource.
+// ErrNeedsFullProbe means that segments depend on packets that the probe has not read. The next version needs an index pass.
 var ErrNeedsFullProbe = fmt.Errorf("%w: the probe must read the whole source", segment.ErrSuperseded)
 
 // IndexStatus is the verdict of an index pass.

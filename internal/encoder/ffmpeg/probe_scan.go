@@ -39,7 +39,8 @@ func (p *titleProbe) scanAllPackets(
 	if startSearch != nil {
 		search = startSearch(content)
 	}
-	if p.facts, err = (scan.Title{Data: data, LoadPage: pages.LoadPage, Runner: p.runner}).ScanAll(ctx, content, search); err != nil {
+	title := scan.Title{Data: data, LoadPage: pages.LoadPage, Runner: p.runner}
+	if p.facts, err = title.ScanAll(ctx, content, search); err != nil {
 		return err
 	}
 	p.overwritten = content.ListOverwritten()
