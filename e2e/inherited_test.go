@@ -90,7 +90,8 @@ func TestSeekIntoALongSubtitleWithoutCuePoints(t *testing.T) {
 	require.NoError(t, os.WriteFile(cues, []byte(text), 0o600))
 	requirePrograms(t, "mkvmerge")
 	video := filepath.Join(t.TempDir(), "video.mkv") // It has 11.5 MB for each second.
-	runProgram(t, "ffmpeg", append(strings.Fields("-nostdin -v error -f lavfi -i color=s=640x480:r=25:d=14 -c:v rawvideo"), video)...)
+	runProgram(t, "ffmpeg",
+		append(strings.Fields("-nostdin -v error -f lavfi -i color=s=640x480:r=25:d=14 -c:v rawvideo"), video)...)
 	runProgram(t, "mkvmerge", "-o", filepath.Join(source, "film.mkv"), video, "--cues", "0:none", cues)
 	gateway := &client.Client{BaseURL: startCluster(t, source).Gateways[0]}
 	title, err := gateway.GetTitle(t.Context(), "film.mkv")

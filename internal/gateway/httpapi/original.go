@@ -66,7 +66,8 @@ func (s *server) explainOriginal(
 		index, state := manifest.GetTimeline(&track).FindIndex(position), client.StateUndemanded
 		if s.listReady(title, &track).Contains(index) {
 			state = client.StateReady
-		} else if scheduled, _ := s.Schedulers.Explain(c.getContext(), title.Key(track.Track, index)); scheduled.State == client.StateScanning {
+		} else if scheduled, _ := s.Schedulers.Explain(c.getContext(),
+			title.Key(track.Track, index)); scheduled.State == client.StateScanning {
 			state = client.StateScanning
 		}
 		explanations = append(explanations, client.CopyExplanation{Track: track.Track.String(), State: state, Index: index})

@@ -26,7 +26,8 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// memoryStore is a write-once store, in which an empty object is a destroyed one. With faults, it delays calls, and loses requests and responses.
+// memoryStore is a write-once store, in which an empty object is a destroyed one.
+// With faults, it delays calls, and loses requests and responses.
 type memoryStore struct {
 	mutex     sync.Mutex
 	objects   map[segment.Key][]byte

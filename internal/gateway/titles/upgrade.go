@@ -95,7 +95,8 @@ func startUpgradeWait(ctx context.Context, isObsolete bool, hasWorkers func() bo
 
 // DemandIndexPass has the source of title read, whose manifest has segment.Manifest.NeedsIndex. It does not block.
 func (r *Resolver) DemandIndexPass(title segment.TitleRef, upgrader Upgrader) {
-	r.upgrades.Compute(title.Key(segment.TrackIndexRecord, 0), func(previous upgradeAttempt, _ bool) (upgradeAttempt, otter.ComputeOp) {
+	key := title.Key(segment.TrackIndexRecord, 0)
+	r.upgrades.Compute(key, func(previous upgradeAttempt, _ bool) (upgradeAttempt, otter.ComputeOp) {
 		if !previous.isDue(indexRetryInterval) || title.Revision == "" {
 			return previous, otter.CancelOp
 		}

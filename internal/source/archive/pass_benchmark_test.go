@@ -35,9 +35,10 @@ func BenchmarkWholeRead(b *testing.B) {
 					opened, err := f.openTitle("1/film.playhead")
 					require.NoError(b, err)
 					ctx, pass := sequential.Start(b.Context())
-					if mode == "cached" {
+					switch mode {
+					case "cached":
 						ctx = b.Context()
-					} else if mode == "single-use" {
+					case "single-use":
 						ctx = source.MarkSingleUse(b.Context())
 					}
 					_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, source.NewReader(ctx, opened), make([]byte, 256<<10))

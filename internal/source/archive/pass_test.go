@@ -40,12 +40,13 @@ func (s *memoryDigestStore) OfferRecord(number uint32, record []byte) bool {
 	return s.SaveRecord(context.Background(), number, record) == nil
 }
 
-func (f *fixture) runPass(ctx context.Context, name string) ([]sequential.Damage, error) {
+func (f *fixture) runPass(ctx context.Context, name string) error {
 	opened, err := f.openTitle(name)
 	require.NoError(f, err)
 	_, pass := sequential.Start(ctx)
 	defer pass.Close()
-	return pass.Finish(opened)
+	_, err = pass.Finish(opened)
+	return err
 }
 
 func testPass(t *testing.T, f *fixture) {
@@ -90,7 +91,7 @@ func testPassOverDamage(t *testing.T, f *fixture) {
 	f.writeGCMTitle(plaintext, passChunkBytes)
 	store := &memoryDigestStore{}
 	ctx := sealed.WithDigestStore(t.Context(), store)
-	_, err := f.runPass(ctx, "film.playhead") // Stored digests must not replace the next pass's own.
+	err := f.runPass(ctx, "film.playhead") // Stored digests must not replace the next pass's own.
 	require.NoError(t, err)
 	require.NoError(t, f.writer.Store.Delete(t.Context(), "film/1"))
 	f.writeObject("film/3", flipBit(f.readObject("film/3"), passChunkBytes-5))
@@ -117,7 +118,7 @@ func testPassOverDamage(t *testing.T, f *fixture) {
 	require.ErrorContains(t, damage[1].Err, "is damaged")
 
 	store.saveErr = errors.New("the store is full")
-	_, err = f.runPass(ctx, "film.playhead")
+	err = f.runPass(ctx, "film.playhead")
 	require.ErrorIs(t, err, store.saveErr)
 }
 
@@ -132,7 +133,7 @@ func testStoredDigests(t *testing.T, f *fixture) {
 	}
 	played, indexed := &memoryDigestStore{}, &memoryDigestStore{}
 	require.Equal(t, passChunkBytes, countReadBytes(played))
-	_, err := f.runPass(sealed.WithDigestStore(t.Context(), indexed), "film.playhead")
+	err := f.runPass(sealed.WithDigestStore(t.Context(), indexed), "film.playhead")
 	require.NoError(t, err)
 	original := f.readObject("film/1")
 	for _, store := range []*memoryDigestStore{played, indexed} {

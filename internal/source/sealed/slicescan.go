@@ -43,7 +43,9 @@ func (s chunkSlice) splitSummary(summary []byte) sliceDigests {
 }
 
 // loadCiphertext reads s in one request.
-func (s chunkSlice) loadCiphertext(ctx context.Context, store objectstore.Store, key gcmrange.Key) (*cachedSlice, sliceDigests, error) {
+func (s chunkSlice) loadCiphertext(
+	ctx context.Context, store objectstore.Store, key gcmrange.Key,
+) (*cachedSlice, sliceDigests, error) {
 	stored, nonceLength, tagLength := s.locateStored()
 	data, err := objectstore.ReadBytes(ctx, store, s.Chunk.getObject(), stored.Start, stored.Length())
 	if err != nil {

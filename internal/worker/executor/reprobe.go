@@ -54,7 +54,9 @@ func (e *Executor) reprobeTitle(
 
 func (e *Executor) compareOutput(ctx context.Context, task Task, stored *segment.Manifest, probe *encoder.Probe) error {
 	if reprober, isReprober := e.config.Encoder.(encoder.Reprober); isReprober {
-		job := encoder.Job{Title: task.Title, Manifest: stored, File: task.getEncoderFile(), LoadIndexPage: e.newPageLoader(task, stored)}
+		job := encoder.Job{
+			Title: task.Title, Manifest: stored, File: task.getEncoderFile(), LoadIndexPage: e.newPageLoader(task, stored),
+		}
 		if err := reprober.CompareOutput(ctx, job, probe); err != nil {
 			return err
 		} else if stored.IsOutdated() {

@@ -58,7 +58,8 @@ func EncodeAudio(ctx context.Context, job *Job, sources []AudioSource, phase int
 		margin = limiterMarginPacketCount
 	}
 	addSpan := func(audio *media.Audio, source AudioSource) {
-		span := newAudioSpan(audio, track, source.Origin+delay, firstPacket-preRollPacketCount-margin, endPacket+postRollPacketCount+margin)
+		span := newAudioSpan(audio, track, source.Origin+delay,
+			firstPacket-preRollPacketCount-margin, endPacket+postRollPacketCount+margin)
 		span.tryInputs = source.TryInputs
 		spans = append(spans, span)
 	}
@@ -121,7 +122,8 @@ func (s audioSpan) tryAudioInputs(ctx context.Context, attempt func(input.Input)
 // because ffmpeg then restarts its filter graph, which loses the sample count.
 func (j *Job) decodeSeparately(ctx context.Context, span audioSpan, in input.Input) process.Command {
 	in.MayStartLate = false // The caller has seen that the input starts in time.
-	filter := fmt.Sprintf("%s,aresample=%d:%s", span.buildTimestampFilter(in), span.audio.SampleRate, formatDownmixOptions(span.audio))
+	filter := fmt.Sprintf("%s,aresample=%d:%s",
+		span.buildTimestampFilter(in), span.audio.SampleRate, formatDownmixOptions(span.audio))
 	decoder := j.buildCommand(in.Command, filter, []string{"-c:a", "pcm_f32le", "-f", "nut"})
 	return process.Command{Arguments: []string{"-f", "nut", "-i", "pipe:0"}, Feed: j.pipeOutput(ctx, decoder)}
 }

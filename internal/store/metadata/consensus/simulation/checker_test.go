@@ -125,7 +125,8 @@ func (p *process) checkURLsAreKept() {
 
 // checkInheritedEntries calls checkURLs with the whole index, once the process serves it in another epoch.
 func (p *process) checkInheritedEntries() {
-	if epoch := p.storage.Index.GetState().Epochs.GetLatest(); p.status.CanRead && (p.checkedEpoch == nil || *p.checkedEpoch != epoch) {
+	epoch := p.storage.Index.GetState().Epochs.GetLatest()
+	if p.status.CanRead && (p.checkedEpoch == nil || *p.checkedEpoch != epoch) {
 		p.checkedEpoch = &epoch
 		p.checkURLs(p.listEntries())
 	}

@@ -141,7 +141,8 @@ func (sim *cluster) checkEntryAfterRestart(majority []*node, logIndex uint64) er
 
 func (n *node) getAppliedIndex() uint64 { return n.process.storage.Index.GetState().AppliedIndex }
 
-// commitUnstableCommand crashes followers as soon as leader has committed a command, before they learn that. It returns the log index.
+// commitUnstableCommand crashes followers as soon as leader has committed a command, before they learn that.
+// It returns the log index.
 func (sim *cluster) commitUnstableCommand(leader *node, followers []*node) uint64 {
 	commitIndex := leader.process.storage.Log.GetMetadata().Last.Index
 	leader.propose(func([]index.Result) {}, index.AbortUploads{BeforeIndex: 1})
