@@ -25,10 +25,13 @@ var (
 	eventReplacer = strings.NewReplacer(`\N`, "\n", `\n`, "\n", `\h`, "\u00a0")
 	textEscaper   = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;", "\r", "\n")
 
-	// codeReplacer converts the codes of SubStation Alpha that converters leave in SubRip. `\n` is too common as text.
+	// codeReplacer converts the codes of SubStation Alpha that converters leave in other formats. `\n` is too common as text.
 	codeReplacer = strings.NewReplacer(`\N`, "\n", `\h`, "\u00a0", `\{`, "&#123;", `\}`, "&#125;")
 	// literalBackslash matches the signs of a Windows path, of LaTeX or of source code, in which backslashes are text.
-	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)`)
+	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)` +
+		// An account or a relative path. Each of the names is no word without its first letter.
+		`|\b(?:DOMAIN|WORKGROUP|CORP|CONTOSO|BUILTIN|AzureAD|HKLM|HKCU|HKEY_\w+)\\[Nh][a-z]` +
+		`|\w\\(?:N(?:ames?|AMES?|etworks?|ews?|otes?|ancy|icole)|h(?:ome|elp|osts|tml|istory))\b`)
 
 	// overrideCodes matches an escaped brace, and the override blocks of an event, with the vector drawing that one can start.
 	overrideCodes = regexp.MustCompile(`\\[{}]|\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
@@ -66,14 +69,17 @@ func convertEventText(text string) string {
 	}), subRipMarkup)
 }
 
-func convertSubRipText(text string) string {
-	if strings.Contains(text, `\`) && !literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, "")) {
-		text = codeReplacer.Replace(text)
-	}
-	return convertText(text, subRipMarkup)
-}
+func convertSubRipText(text string) string { return convertText(replaceCodes(text), subRipMarkup) }
 
-func convertWebVTTText(text string) string { return convertText(text, webVTTMarkup) }
+func convertWebVTTText(text string) string { return convertText(replaceCodes(text), webVTTMarkup) }
+
+// replaceCodes applies codeReplacer, unless the backslashes of text are literal.
+func replaceCodes(text string) string {
+	if !strings.Contains(text, `\`) || literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, "")) {
+		return text
+	}
+	return codeReplacer.Replace(text)
+}
 
 // convertText keeps bold, italic and underline, removes the other matches of markup and blank lines, and escapes the rest.
 func convertText(text string, markup *regexp.Regexp) string {

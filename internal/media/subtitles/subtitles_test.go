@@ -329,6 +329,8 @@ func TestSubRipConvertsTheCodesOfSubStationAlpha(t *testing.T) {
 		"GOOD\n\\h\\h\\hEVERYONE": "GOOD\nEVERYONE", `{\an8}one\Ntwo`: "one\ntwo", `100\hkm`: "100\u00a0km", `\h\hat home`: "at home",
 		`JOHN:\NHello`: "JOHN:\nHello", `Q:\NWhy?`: "Q:\nWhy?", `the set \{1, 2\}`: "the set {1, 2}",
 		`C:\home\Notes`: `C:\home\Notes`, `\\host\home`: `\\host\home`, `E = \hbar w`: `E = \hbar w`, `x \in \N`: `x \in \N`,
+		`type DOMAIN\Name`: `type DOMAIN\Name`, `CORP\hsmith`: `CORP\hsmith`, `Documents\Notes`: `Documents\Notes`,
+		`the FBI\Nand me`: "the FBI\nand me", `PUBLIC DOMAIN\NAND MORE`: "PUBLIC DOMAIN\nAND MORE", `my\NName`: "my\nName",
 	} {
 		cues, err := ParseFile(formatCues(text, 1))
 		require.NoError(t, err)
@@ -336,6 +338,9 @@ func TestSubRipConvertsTheCodesOfSubStationAlpha(t *testing.T) {
 		packetText, err := DecodePacket("subrip", []byte(text))
 		require.NoError(t, err)
 		require.Equal(t, expected, packetText)
+		cues, err = ParseFile("WEBVTT\n\n00:01.000 --> 00:02.000\n" + text)
+		require.NoError(t, err)
+		require.Equal(t, expected, cues[0].Text, "WebVTT")
 	}
 }
 

@@ -25,7 +25,7 @@ var (
 	// planarLayout matches the standard layouts without height channels.
 	planarLayout = regexp.MustCompile(`^(stereo|downmix|quad|hexagonal|octagonal|\d\.\d)(\(.*\))?$`)
 	// masterCodec matches the codecs of editing and preservation formats, which derive a surround layout from the number of channels.
-	masterCodec = regexp.MustCompile(`^(pcm_[sfu]\d|flac$|alac$)`)
+	masterCodec = regexp.MustCompile(`^(pcm_[sfu]\d|flac$|alac$|wavpack$|tta$)`)
 	channelList = regexp.MustCompile(`^\d+ channels \((.+)\)$`)
 )
 
