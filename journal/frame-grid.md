@@ -53,9 +53,9 @@ a stall ended a version. It is back because a dropped frame is a wrong answer. T
 
 - Irregular first frames, and every NTSC DVD in Matroska, have 16 positions and both ends sampled.
 - A large source gets coarse candidates, whether it is sampled or read whole. With all nine phases, samples of a jittered source chose a phase of 0.96.
-- A large source of up to 15 fps is multiplied to about 30. Constant ones of 10 to 15 fps pay for that with a new version and repeated frames.
+- A large source below 10 fps is multiplied to about 30, as by c36299b.
 
-A job checks no divided rate, since its input omits frames. It also misses a drop at its first frame if the input omits the dropped one.
+[A later test](frame-grid-test.md) lowered that limit from 15 fps, and extended the check to frames that the decoder does not get.
 
 ## Wrong guesses
 

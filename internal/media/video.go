@@ -49,6 +49,8 @@ type Video struct {
 	MayBeInterlaced bool
 	// FieldOrder is "tff" or "bff" if the container marks the video as interlaced, but the frames do not.
 	FieldOrder string `json:",omitempty"`
+	// HasFieldPackets means that the first packets of MP4 or Matroska hold one field each. It only takes part in the comparison of outputs.
+	HasFieldPackets bool `json:",omitempty"`
 	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
 	HasUnorderedTimestamps bool `json:",omitempty"`
 	// NeedsInferredDTS means that the container stores no DTS for such frames, and ffmpeg's inference of it is exact.
@@ -88,6 +90,8 @@ type Video struct {
 	MaxDelayFrameCount int64 `json:",omitempty"`
 	// HasSampledTimes means that the probe has not read all timestamps, so each job checks that it drops no frame.
 	HasSampledTimes bool `json:",omitempty" output:"-"`
+	// StartsFast means that the first frames have a rate from which frames can be dropped.
+	StartsFast bool `json:",omitempty" output:"-"`
 	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
 	NALLengthSize int
 	// PixelFormat is that of the first frames, such as "yuv420p".
@@ -105,6 +109,8 @@ type Video struct {
 	StartsWithinRefresh bool `json:"-"`
 	// FrameTimes holds the presentation timestamps that the probe has read.
 	FrameTimes []time.Duration `json:"-"`
+	// LastPacketTimes holds the timestamps of the last packets, if ffprobe has measured End.
+	LastPacketTimes []time.Duration `json:"-"`
 	// MinFrameCount is the number of output frames up to the one that shows the last source frame, or 0.
 	MinFrameCount int64 `json:"-"`
 }

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -205,6 +206,72 @@ func TestJobThatMeetsAFasterPassagePublishesNothing(t *testing.T) {
 	}
 }
 
+// generateLargeVideo returns frames at 600 ticks a second, from the expression ticks, in a source that the probe samples.
+func generateLargeVideo(t *testing.T, extension string, nominalRate, frameCount int, ticks, options string) []byte {
+	data := generateFile(t, extension, "-f lavfi -i color=s=%dx2:r=%d -vf trim=end_frame=%d,%s,settb=1/600,setpts='%s' "+
+		"-fps_mode passthrough -enc_time_base 1:600 -c:v libx264 -preset ultrafast -x264-params fps=%[2]d:force-cfr=1 %[6]s",
+		barCount, nominalRate, frameCount, numberedFrameFilter, ticks, options)
+	if extension == "ts" {
+		return padTransportStream(data, 0x100, 2*container.ReadBudgetBytes)
+	}
+	return mergeMatroska(t, "%s --attach-file %s", writeTemporaryFile(t, "video.mkv", data),
+		writeTemporaryFile(t, "padding", bytes.Repeat([]byte{1}, container.ReadBudgetBytes)))
+}
+
+func TestJobsFindADropThatTheirDecodersDoNotGet(t *testing.T) {
+	t.Parallel()
+	// Frame 199 is late, so keyframe 200 replaces it in the first frame of segment 4.
+	const lateFrame = "24*N+18*eq(N,199)"
+	for name, test := range map[string]struct {
+		nominalRate    int
+		ticks, options string
+		hasDrop        bool
+	}{
+		"before a keyframe":       {25, lateFrame, "-g 50", true},
+		"B-frame":                 {25, lateFrame, "-g 300 -bf 3", true},
+		"40 fps within 60 fps":    {60, "10*N+5*clip(N-360,0,80)", "-g 120 -bf 3", true},
+		"60 fps with skips":       {60, "10*N+10*floor(clip(N-360,0,80)*0.7)", "-g 120 -bf 3", false},
+		"60 fps with short stall": {60, "10*N+7*gt(N,421)+7*gt(N,450)", "-g 120", false},
+	} {
+		for _, extension := range []string{"mkv", "ts"} {
+			t.Run(name+" in "+extension, func(t *testing.T) {
+				t.Parallel()
+				title := probeTitle(t, generateLargeVideo(t, extension, test.nominalRate, 14*test.nominalRate, test.ticks, test.options))
+				_, earlierErr := title.encodeRun(t, segment.Track360p, 3, 4)
+				_, laterErr := title.encodeRun(t, segment.Track360p, 4, 5)
+				if err := errors.Join(earlierErr, laterErr); test.hasDrop {
+					require.ErrorIs(t, err, encoder.ErrNeedsFullProbe)
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		}
+	}
+}
+
+func TestLargeLectureKeepsItsConstantRate(t *testing.T) {
+	t.Parallel()
+	for extension, rate := range map[string]int{"mkv": 15, "ts": 10} {
+		title := probeTitle(t, generateLargeVideo(t, extension, rate, 14*rate, fmt.Sprint("N*", 600/rate), "-g 20"))
+		expected := segment.FrameRate{Frames: int64(rate), Seconds: 1}
+		require.Equal(t, expected, title.Manifest.Tracks[0].FrameRate, extension)
+		require.Equal(t, expected, title.indexSource(t).Manifest.Tracks[0].FrameRate, extension)
+	}
+}
+
+func TestSampledPulldownKeepsItsLastFrame(t *testing.T) {
+	t.Parallel()
+	const frameCount = 402
+	stream := generateFile(t, "m2v", "-f lavfi -i color=s=%dx2:r=24 -vf trim=end_frame=%d,%s -g 12 -bf 2",
+		barCount, frameCount, numberedFrameFilter)
+	merged := mergeMatroska(t, "%s", writeTemporaryFile(t, "film.m2v", addPulldownFlags(stream, 108)))
+	data := generateFile(t, "ts", "-i %s -c copy", writeTemporaryFile(t, "film.mkv", merged))
+	title := probeTitle(t, padTransportStream(data, 0x100, 2*container.ReadBudgetBytes))
+	sampled := title.Manifest
+	require.Contains(t, title.decodeSegment(t, sampled.SegmentCount()-1), frameCount-1)
+	require.Equal(t, sampled.Duration, title.indexSource(t).Manifest.Duration)
+}
+
 // ffmpeg gives the packets of a raw stream their decoding times as presentation times.
 func TestRemuxedRawStreamKeepsItsFrames(t *testing.T) {
 	t.Parallel()
@@ -216,7 +283,7 @@ func TestRemuxedRawStreamKeepsItsFrames(t *testing.T) {
 			signal{extension: "h264", options: options}.generateSource(t)),
 	} {
 		copied := writeTemporaryFile(t, "film.mp4", generateFile(t, "mp4", "-i %s -c copy", writeTemporaryFile(t, "film.h264", stream)))
-		for _, extension := range []string{"mkv", "ts"} {
+		for _, extension := range []string{"mkv", "ts", "mp4", "avi"} {
 			t.Run(name+" in "+extension, func(t *testing.T) {
 				t.Parallel()
 				title := probeWithOriginal(t, generateFile(t, extension, "-i %s -c copy", copied))

@@ -276,11 +276,11 @@ func TestAlignedSegmentsStartAtTheKeyframesOfTheOriginal(t *testing.T) {
 func TestVideoThatNeverLeavesTheReorderBufferHasNoOriginal(t *testing.T) {
 	t.Parallel()
 	for options, hasOriginal := range map[string]bool{
-		"-t 1": false, "-t 2": false, "-t 3": true, "-t 2 -bf 0": true,
+		"-t 0.1": false, "-t 0.2": false, "-t 0.3": true, "-t 0.2 -bf 0": true,
 	} {
 		for _, extension := range []string{"mp4", "mkv"} {
 			title := probeWithOriginal(t, generateFile(t, extension,
-				"-f lavfi -i testsrc2=r=1 -f lavfi -i sine -c:v libx264 -preset veryfast %s", options))
+				"-f lavfi -i testsrc2=r=10 -f lavfi -i sine -c:v libx264 -preset veryfast %s", options))
 			require.Equal(t, hasOriginal, title.Manifest.FindTrack(segment.TrackOriginal) != nil, "%s %s", extension, options)
 		}
 	}

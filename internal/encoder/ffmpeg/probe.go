@@ -142,6 +142,10 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 		return err
 	}
 	description, err := probe.Describe(ctx, p.runner, head)
+	if err == nil && p.tables != nil && description.Video != nil && p.tables.RevealReorderedFrames(description.Video) {
+		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
+		description, err = probe.Describe(ctx, p.runner, p.tables.TruncateTables(p.source))
+	}
 	if p.data.Description = description; err != nil || !description.IsMPEG() {
 		return err
 	}

@@ -19,8 +19,6 @@ const (
 	frameSampleCount = 16
 	// maxFrameSampleDuration bounds the reads at each of them, and frameBatchDuration the memory of a complete read.
 	maxFrameSampleDuration, frameBatchDuration = 2 * time.Second, time.Minute
-	// maxFieldDuration is that of PAL, with a rounded timestamp.
-	maxFieldDuration = 21 * time.Millisecond
 )
 
 // fitFrameGrid chooses the output rate of the video, and the source frame that each output frame shows.
@@ -37,8 +35,10 @@ func (p *titleProbe) fitFrameGrid(ctx context.Context) (err error) {
 		if video.FrameTimes, err = p.readFrameTimes(ctx); err != nil {
 			return err
 		}
+	} else if video.FrameTimes == nil && description.Format == media.FormatMPEGTS && video.Codec == "mpeg2video" {
+		video.FrameTimes = video.LastPacketTimes // With pulldown, the last frame can be due after the end.
 	}
-	video.FrameTimes = selectFrameTimes(description)
+	video.FrameTimes = framegrid.SelectFrameTimes(description, video.FrameTimes)
 	if isLarge && description.Format != media.FormatMPEGPS {
 		probe.MultiplyFrameRate(video)
 	}
@@ -118,42 +118,6 @@ func (p *titleProbe) listExcerptTimes(
 		}
 	}
 	return times, nil
-}
-
-// selectFrameTimes sorts the FrameTimes of the video, and removes those of packets that add no presented frame.
-func selectFrameTimes(description *media.Description) []time.Duration {
-	video := description.Video
-	times := slices.DeleteFunc(video.FrameTimes, func(instant time.Duration) bool {
-		return instant < video.Start-media.TimestampPrecision/2 || instant > video.End ||
-			instant > video.End-media.TimestampPrecision/2 && video.IsCut
-	})
-	slices.Sort(times)
-	switch {
-	case video.MayBeInterlaced && video.Codec == "h264": // A packet can hold one field.
-		return mergeCloseTimes(times, maxFieldDuration)
-	case description.IsMPEG(): // A splice can repeat timestamps.
-		return slices.Compact(times)
-	case video.Codec == "vp8": // An invisible reference frame has its own packet, directly beside a visible one.
-		merged := mergeCloseTimes(times, 2*media.TimestampPrecision)
-		for index := 1; index < len(merged); index++ {
-			if (merged[index] - merged[index-1] - video.SourceFrameDuration).Abs() > 2*media.TimestampPrecision {
-				return times
-			}
-		}
-		return merged
-	default:
-		return times
-	}
-}
-
-// mergeCloseTimes returns the ascending times without those that follow a retained one by at most maxDistance.
-func mergeCloseTimes(times []time.Duration, maxDistance time.Duration) (merged []time.Duration) {
-	for _, instant := range times {
-		if len(merged) == 0 || instant > merged[len(merged)-1]+maxDistance {
-			merged = append(merged, instant)
-		}
-	}
-	return merged
 }
 
 // fitCommonFrameGrid gives videos, which are those of passages, the lowest rate at which each shows all its frames.

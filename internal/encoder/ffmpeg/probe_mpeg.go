@@ -71,6 +71,10 @@ func (p *titleProbe) measureMPEGEnds(ctx context.Context) error {
 	}
 	if video := description.Video; video != nil && video.UntimedFrameCount > 0 {
 		video.End = video.Start + time.Duration(video.UntimedFrameCount)*video.SourceFrameDuration
+	} else if video != nil {
+		for index := range video.LastPacketTimes {
+			video.LastPacketTimes[index] += section.TimestampOffset
+		}
 	}
 	if !mpeg.CanDemultiplexVideo(description) {
 		return nil

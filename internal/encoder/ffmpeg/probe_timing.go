@@ -16,12 +16,12 @@ func (p *titleProbe) checkVideoFrames(ctx context.Context) error {
 	if description.Video == nil {
 		return nil
 	}
-	description.Warnings = append(description.Warnings, listTimingWarnings(description)...)
+	description.Warnings = append(description.Warnings, listTimingWarnings(description, p.facts != nil && p.facts.Survey.HasUntimedFrames())...)
 	return probe.Scanner{Runner: p.runner, Source: p.source, Description: description}.FindIntactStart(ctx)
 }
 
 // listTimingWarnings names the frames of variable-rate video whose times the container does not store.
-func listTimingWarnings(description *media.Description) []string {
+func listTimingWarnings(description *media.Description, hasUntimedFrames bool) []string {
 	const pauseFactor = 4
 	video := description.Video
 	switch description.Format {
@@ -33,7 +33,7 @@ func listTimingWarnings(description *media.Description) []string {
 		}
 	case media.FormatMPEGPS:
 		hasPause := false
-		for index := 1; index < len(video.FrameTimes) && !video.HasSampledTimes && video.UntimedFrameCount == 0; index++ {
+		for index := 1; index < len(video.FrameTimes) && hasUntimedFrames && video.UntimedFrameCount == 0; index++ {
 			hasPause = hasPause || video.FrameTimes[index]-video.FrameTimes[index-1] > pauseFactor*video.SourceFrameDuration
 		}
 		if hasPause || video.UntimedFrameCount > 0 && description.FindEnd() > video.End+time.Second {

@@ -50,10 +50,15 @@ func TestShortStreamBetweenTheSamplesIsPlayed(t *testing.T) {
 
 func TestFasterPassageBetweenTheSamplesKeepsItsFrames(t *testing.T) {
 	t.Parallel()
-	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=128x80:r=30:d=320 "+
-		"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v rawvideo"))
-	require.Greater(t, title.file.Size(), int64(container.ReadBudgetBytes))
-	require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
+	for _, size := range []string{"96x64", "128x80"} {
+		title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=%s:r=30:d=320 "+
+			"-vf select='not(mod(n,2))+between(t,160,164)' -fps_mode vfr -enc_time_base 1:30 -r 15 -c:v rawvideo", size))
+		isSampled := size == "128x80"
+		if require.Equal(t, isSampled, title.file.Size() > container.ReadBudgetBytes); isSampled {
+			title.requireFullProbe(t, 80)
+		}
+		require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)
+	}
 }
 
 func TestFasterPassageOfSmallMatroskaKeepsItsFrames(t *testing.T) {

@@ -105,7 +105,7 @@ func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
 
 func TestSampledProbeOfSlowVideoLeavesRoomForAFasterPassage(t *testing.T) {
 	t.Parallel()
-	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=15:d=12 -c:v rawvideo"))
+	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=6:d=30 -c:v rawvideo"))
 	title := probeTitle(t, mergeMatroska(t, "%s --cues 0:none %s", video, writeTemporaryFile(t, "a.srt", []byte(subRipFile))))
 	require.Empty(t, title.Manifest.Warnings)
 	require.Equal(t, segment.FrameRate{Frames: 30, Seconds: 1}, title.Manifest.Tracks[0].FrameRate)

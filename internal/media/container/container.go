@@ -91,6 +91,9 @@ func (s *Selection) AddSample(sample Sample) bool {
 // or before Start or, if there is none, with the first keyframe.
 func (s *Selection) GetSamples() []Sample { return s.samples[:s.neededCount] }
 
+// GetFollowingSamples returns the samples that AddSample has taken after those of GetSamples.
+func (s *Selection) GetFollowingSamples() []Sample { return s.samples[s.neededCount:] }
+
 // FindNextKeyframe returns the sample that follows those of GetSamples, or nil unless that is a keyframe.
 func (s *Selection) FindNextKeyframe() *Sample {
 	if s.neededCount == len(s.samples) || !s.samples[s.neededCount].IsKeyframe {
@@ -113,6 +116,8 @@ type Excerpt struct {
 	Timescale Timescale
 	// NextKeyframe is set if Samples ends with a whole GOP, and another follows.
 	NextKeyframe *Sample
+	// FollowingSamples holds, for Matroska, those that the search has read after Samples.
+	FollowingSamples []Sample
 	// HasOutlier means that the search has replaced the timestamp of a packet: see OutlierRepair.
 	HasOutlier bool
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.

@@ -77,14 +77,18 @@ type timeline struct {
 	isDroppable []bool
 }
 
-func newTimeline(times []time.Duration) timeline {
+// newTimeline infers from times whether most of the video is fast, unless isFast states so.
+func newTimeline(times []time.Duration, isFast bool) timeline {
 	isDroppable, fastCount := markFastPassages(times, minFastFrameCount)
-	if 2*fastCount < len(times) {
+	if !isFast && 2*fastCount < len(times) {
 		isDroppable, _ = markFastPassages(times, minFastFrameCountInSlowVideo)
 		return timeline{times, isDroppable}
 	}
 	for index := range len(times) - 1 {
 		isDroppable[index] = isDroppable[index] || times[index+1]-times[index] <= maxFastInterval
+	}
+	if last := len(times) - 1; last > 0 { // A capture that ends within a GOP lacks the B-frames before its last frames.
+		isDroppable[last] = slices.Contains(isDroppable[max(last-minFastFrameCount, 0):], true)
 	}
 	return timeline{times, isDroppable}
 }
@@ -134,10 +138,16 @@ func (t timeline) assignFrames(video *media.Video) (lastFrame int64, showsAll bo
 	return lastFrame, showsAll
 }
 
-// ShowsAllFrames reports whether the grid of video suits source frames with the ascending media times.
-func ShowsAllFrames(video *media.Video, times []time.Duration) bool {
-	_, showsAll := newTimeline(times).assignFrames(video)
-	return showsAll
+// ShowsAllFrames reports whether the grid of video, which has frameCount frames, suits source frames with the ascending media times.
+func ShowsAllFrames(video *media.Video, times []time.Duration, frameCount int64) bool {
+	frames := newTimeline(times, video.StartsFast)
+	lastFrame, showsAll := frames.assignFrames(video)
+	return showsAll && (lastFrame < frameCount || frames.isDroppable[len(times)-1])
+}
+
+// IsFast reports whether most of intervals are those of a rate that can lose frames.
+func IsFast(intervals []time.Duration) bool {
+	return len(intervals) > 0 && slices.Sorted(slices.Values(intervals))[len(intervals)/2] <= maxFastInterval
 }
 
 // Fit gives video the cheapest grid that shows its FrameTimes, which must ascend. A grid that does so stays.
@@ -150,7 +160,7 @@ func Fit(video *media.Video, origin time.Duration, needsHeadroom bool) {
 	for index, instant := range video.FrameTimes {
 		times[index] = instant - origin
 	}
-	frames := newTimeline(times)
+	frames := newTimeline(times, false)
 	var lastFrame int64
 	for _, candidate := range listCandidates(*video, times, needsHeadroom) {
 		var showsAll bool

@@ -1,6 +1,7 @@
 package framegrid
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -63,15 +64,15 @@ func TestOnlyPassagesBelow45FPSRaiseTheRate(t *testing.T) {
 		video := newVideo(segment.FrameRate{Frames: 30, Seconds: 1}, test.divisor, listTimes(test.rates...))
 		Fit(video, 0, false)
 		require.Equal(t, segment.FrameRate{Frames: test.expectedRate, Seconds: 1}, video.FrameRate, name)
-		require.True(t, ShowsAllFrames(video, video.FrameTimes), name)
+		require.True(t, ShowsAllFrames(video, video.FrameTimes, math.MaxInt64), name)
 	}
 }
 
 func TestTimestampWithinTheRoundingOfASamplingTimeCanBeDropped(t *testing.T) {
 	video := newVideo(segment.FrameRate{Frames: 25, Seconds: 1}, 1, nil)
 	samplingTime := ComputeSamplingOffset(video)
-	require.True(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + 3*time.Microsecond, time.Second}))
-	require.False(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + time.Microsecond, time.Second}))
+	require.True(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + 3*time.Microsecond, time.Second}, math.MaxInt64))
+	require.False(t, ShowsAllFrames(video, []time.Duration{0, samplingTime + time.Microsecond, time.Second}, math.MaxInt64))
 }
 
 func TestBurstAt40FPSIsNoFastPassage(t *testing.T) {
@@ -80,7 +81,7 @@ func TestBurstAt40FPSIsNoFastPassage(t *testing.T) {
 		times[index] = times[112] - time.Duration(112-index)*time.Millisecond
 	}
 	video := newVideo(segment.FrameRate{Frames: 40, Seconds: 1}, 1, times)
-	require.False(t, ShowsAllFrames(video, times))
+	require.False(t, ShowsAllFrames(video, times, math.MaxInt64))
 	Fit(video, 0, false)
 	require.EqualValues(t, maxBurstDelay, video.MaxDelayFrameCount)
 }

@@ -34,6 +34,8 @@ type Input struct {
 	HasConstantFormat bool
 	// MayLosePackets means that decoding errors are concealed, as by a broadcast receiver.
 	MayLosePackets bool
+	// FrameTimes, if set, holds the source timestamps of the frames in and after the time range, also of those that the input omits.
+	FrameTimes []time.Duration
 	// PacketFormat is set for video.
 	PacketFormat container.PacketFormat
 	// HasFedOrientation, if not nil, becomes true before Command.Feed writes a packet with a display orientation message.

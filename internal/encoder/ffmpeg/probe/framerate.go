@@ -21,6 +21,8 @@ const (
 	maxNominalFrameRate = 250
 	// minFrameRate puts a frame in every segment.
 	minFrameRate = 0.5
+	// minMotionFrameRate separates video from slides.
+	minMotionFrameRate = 10
 	// maxFrameRateNumerator keeps the MP4 timescale within 32 bits.
 	maxFrameRateNumerator = 1_000_000
 	// maxRoundingError bounds the relative error of a rate that ffprobe has rounded.
@@ -139,9 +141,9 @@ func (s *streamReport) listIntervals() (intervals []time.Duration) {
 	return intervals
 }
 
-// MultiplyFrameRate gives video the highest multiple of its rate up to 30 fps, which leaves room for a faster passage.
+// MultiplyFrameRate gives slides the highest multiple of their rate up to 30 fps, which leaves room for a faster passage.
 func MultiplyFrameRate(video *media.Video) {
-	if rate := video.FrameRate; 2*rate.Frames <= targetFrameRate*rate.Seconds {
+	if rate := video.FrameRate; rate.Frames < minMotionFrameRate*rate.Seconds {
 		setFrameRate(video, ratio{targetFrameRate * rate.Seconds / rate.Frames * rate.Frames, rate.Seconds})
 	}
 }

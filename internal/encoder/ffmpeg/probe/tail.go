@@ -115,7 +115,9 @@ func scanEnds(
 			times := lastTimes[index]
 			lastTimes[index] = append(times[max(len(times)-media.RecoveryPacketCount, 0):], time.Duration(timestamp))
 		}
-		markSparseEnd(video, lastTimes)
+		if markSparseEnd(video, lastTimes); video != nil {
+			video.LastPacketTimes = lastTimes[video.Index]
+		}
 		return lines.Err()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/framegrid"
 )
 
 // formatASF stores only the DTS of H.264.
@@ -43,7 +44,9 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		report.BaseFrameRate = report.AverageFrameRate // The latter is the edit rate, the former a guess from repeated DTS.
 	}
 	video.FrameRate, video.SourceFrameDuration = chooseStreamFrameRate(report, format, duration)
-	video.ReorderDepth = report.ReorderDepth
+	video.ReorderDepth, video.StartsFast = report.ReorderDepth, framegrid.IsFast(report.listIntervals())
+	video.HasFieldPackets = video.StartsFast && video.MayBeInterlaced && video.Codec == "h264" &&
+		(format == media.FormatMP4 || format == media.FormatMatroska)
 	video.MayExceedFrameRate = mayExceedFrameRate(report, video, format)
 	if format == "avi" || format == media.FormatMPEGVideo ||
 		format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
@@ -54,6 +57,10 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		adoptSlideDelay(report, video, computeMinSlideDelay(video))
 		if format == "avi" {
 			detectUnshiftedSlides(report, video)
+			// A stream copy has two ticks for each frame, and ffmpeg spaces the frames that no packet flushes by one.
+			if video.ReorderDepth > 0 && report.convertTimestamp(3) < 2*video.SourceFrameDuration {
+				video.FlushedFrameDuration = cmp.Or(video.FlushedFrameDuration, video.SourceFrameDuration)
+			}
 		}
 	} else if format == formatASF && slices.Contains(reorderedMPEGCodecs, video.Codec) {
 		video.UseDecodeTimes()

@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/framegrid"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -248,6 +249,12 @@ func (r *Reader) buildVideoInput(
 		return isDisposable(payload) && !format.HasOrientationMessage(payload)
 	})
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
+	if video.HasSampledTimes {
+		for _, sample := range slices.Concat(excerpt.Samples, excerpt.FollowingSamples) {
+			in.FrameTimes = append(in.FrameTimes, excerpt.Timescale.ConvertToDuration(sample.PTS))
+		}
+		in.FrameTimes = framegrid.SelectFrameTimes(r.Data.Description, in.FrameTimes)
+	}
 	if video.FollowsOrientationMessages() {
 		in.HasFedOrientation = new(atomic.Bool)
 		excerpt.VisitPacket = func(payload []byte) {

@@ -33,49 +33,60 @@ func buildQueueExpression(video *media.Video, in input.Input, timestamp string) 
 		timestamp, frameDuration, video.MaxDelayFrameCount, lateness)
 }
 
-// dropMonitor finds, in the log of timestampReportFilter, source frames that the output does not show.
+// dropMonitor finds source frames that the output does not show, in Input.FrameTimes or else in the log of timestampReportFilter.
 type dropMonitor struct {
 	video *media.Video
-	// offset converts the logged timestamps to media times. Before the media time start, the input can omit frames.
-	offset, start time.Duration
+	// offset converts the logged timestamps to media times. Only frames between the media times start and end count.
+	offset, start, end time.Duration
 	// ignoresRepeats is for a stream in which frames can repeat an earlier timestamp after an error or a splice.
 	ignoresRepeats bool
-	isDisabled     bool
+	readsLog       bool
+	// frameCount is that of the track.
+	frameCount int64
 
 	mutex sync.Mutex
 	times []time.Duration
 }
 
 func (r *videoRun) newDropMonitor(in input.Input, timeRange media.TimeRange) *dropMonitor {
-	return &dropMonitor{
+	isEnabled := r.video.HasSampledTimes && !r.Track.IsCopied() // The grid is not that of an original.
+	monitor := &dropMonitor{
 		video: r.video, offset: in.TimestampOffset - r.Origin, ignoresRepeats: in.MayLosePackets,
-		start: timeRange.Start - r.Origin - ComputeFrameTime(r.video.FrameRate, 1),
-		// The grid is not that of an original, and the input of a divided rate omits frames.
-		isDisabled: !r.video.HasSampledTimes || r.Track.IsCopied() || timeRange.SamplingTimes != nil,
+		start: timeRange.Start - r.Origin - ComputeFrameTime(r.video.FrameRate, 1), readsLog: isEnabled && in.FrameTimes == nil,
+		end: r.video.End - r.Origin - media.TimestampPrecision, frameCount: r.computeFirstFrame(r.Manifest.GetTimeline(r.getTrackInfo()).CountSegments()),
 	}
+	for _, instant := range in.FrameTimes {
+		if isEnabled {
+			monitor.addFrame(instant - r.Origin)
+		}
+	}
+	return monitor
 }
 
 func (m *dropMonitor) visitLine(line string) {
 	digits, isTimestamp := strings.CutSuffix(line, timestampLineSuffix)
-	microseconds, err := strconv.ParseInt(digits, 10, 64)
-	if m.isDisabled || !isTimestamp || err != nil {
-		return
+	if microseconds, err := strconv.ParseInt(digits, 10, 64); m.readsLog && isTimestamp && err == nil {
+		m.addFrame(time.Duration(microseconds)*time.Microsecond + m.offset)
 	}
+}
+
+func (m *dropMonitor) addFrame(instant time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	instant := time.Duration(microseconds)*time.Microsecond + m.offset
-	if count := len(m.times); instant > m.start && (count == 0 || !m.ignoresRepeats || instant > m.times[count-1]) {
+	if count := len(m.times); instant > m.start && instant < m.end &&
+		(count == 0 || !m.ignoresRepeats || instant > m.times[count-1]) {
 		m.times = append(m.times, instant)
 	}
 }
 
-// checkFrames fails with encoder.ErrNeedsFullProbe if a source frame that is due before the output frame endFrame is dropped.
+// checkFrames fails with encoder.ErrNeedsFullProbe if a source frame that is due up to the output frame endFrame is dropped.
+// It includes endFrame because the job of that frame can start at a keyframe after the dropped one.
 func (m *dropMonitor) checkFrames(endFrame int64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	slices.Sort(m.times)
-	count, _ := slices.BinarySearch(m.times, computeSamplingTime(m.video, endFrame-1))
-	if framegrid.ShowsAllFrames(m.video, m.times[:count]) {
+	count, _ := slices.BinarySearch(m.times, computeSamplingTime(m.video, endFrame))
+	if framegrid.ShowsAllFrames(m.video, m.times[:count], m.frameCount) {
 		return nil
 	}
 	return fmt.Errorf("%w: %d/%d fps drop a source frame between %s and %s",

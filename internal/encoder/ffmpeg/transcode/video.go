@@ -236,6 +236,8 @@ func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64
 	// A packet of interlaced video can hold one field, which is shown together with the other.
 	if isRateDivided := ComputeFrameTime(video.FrameRate, 2) > 3*video.SourceFrameDuration; isRateDivided && !video.MayBeInterlaced {
 		timeRange.SamplingTimes = times
+	} else if video.MayBeInterlaced && video.Codec == "h264" {
+		timeRange.End += framegrid.MaxFieldDuration
 	}
 	return timeRange
 }

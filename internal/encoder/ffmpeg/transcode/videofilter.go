@@ -36,7 +36,7 @@ func buildTimingFilter(video *media.Video, in input.Input, origin time.Duration,
 	// Output frame n of the fps filter is the last input frame before time n+1.
 	shift := origin + computeSamplingTime(video, firstFrame-1) - in.TimestampOffset
 	filter, timestamp := buildInputFilter(video, in), fmt.Sprintf("PTS-(%d)", shift.Microseconds())
-	if video.HasSampledTimes {
+	if video.HasSampledTimes && in.FrameTimes == nil {
 		filter += "," + timestampReportFilter
 	}
 	if video.MaxDelayFrameCount > 0 {

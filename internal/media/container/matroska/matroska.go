@@ -70,8 +70,8 @@ func (i *Index) FindExcerpt(
 		return nil, err
 	}
 	excerpt := &container.Excerpt{
-		Samples: samples, NextKeyframe: search.nextKeyframe, HasOutlier: search.hasOutlier,
-		Timescale: i.Timescale, PayloadOffset: flagsBytes,
+		Samples: samples, NextKeyframe: search.selection.FindNextKeyframe(), FollowingSamples: search.selection.GetFollowingSamples(),
+		HasOutlier: search.hasOutlier, Timescale: i.Timescale, PayloadOffset: flagsBytes,
 	}
 	headerPage := track.HeaderPage
 	if track.PCM != nil {

@@ -23,9 +23,9 @@ type trackSearch struct {
 	reader    *container.Reader
 	loadPage  container.PageLoader
 	timeRange media.TimeRange
-	// hasOutlier and nextKeyframe are the fields of container.Excerpt.
-	hasOutlier   bool
-	nextKeyframe *container.Sample
+	// hasOutlier and selection are those of the last call of selectSamples.
+	hasOutlier bool
+	selection  container.Selection
 	// taggedDuration caches the result of readTaggedDuration.
 	taggedDuration *time.Duration
 }
@@ -159,7 +159,7 @@ func (s *trackSearch) selectSamples(offset int64) ([]container.Sample, error) {
 		return !isLong && gapErr == nil
 	})
 	repair.Flush()
-	s.nextKeyframe = selection.FindNextKeyframe()
+	s.selection = selection
 	if s.hasOutlier = repair.RepairCount > 0; errors.Is(err, container.ErrUnsupported) && len(selection.GetSamples()) > 0 {
 		// ffmpeg would skip to the next cluster, and the filters would hide the loss.
 		err = fmt.Errorf("%w: %s", container.ErrOverwritten, err.Error())

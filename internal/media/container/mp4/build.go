@@ -155,7 +155,7 @@ func readBoxes(reader *container.Reader, outliers map[fragmentID]bool, scan *Fra
 			tables.hideApertures(offset + headerSize)
 			if tables.addMovie(payload); tables.movie.findBox("mvex") == nil {
 				tables.applyEditRates(offset + headerSize)
-				tables.closeOpenEdits(offset + headerSize)
+				tables.closeOpenEdits()
 			} else {
 				reader = scan.startScan(&tables, reader)
 			}

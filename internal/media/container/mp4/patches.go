@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"io"
 	"math"
+	"time"
 
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 )
 
@@ -23,28 +25,55 @@ func ApplyPatches(source *io.SectionReader, patches []Patch) *io.SectionReader {
 }
 
 // closeOpenEdits gives each only edit of duration 0 the rest of its media, as players do. ffmpeg would present nothing.
-// It changes the moov box, whose payload lies at payloadOffset, and records that in Patches.
-func (t *Tables) closeOpenEdits(payloadOffset int64) {
-	movieTimescale := float64(t.movie.findBox("mvhd").getWordAfterTimes())
+func (t *Tables) closeOpenEdits() {
 	for track := range t.movie.listChildren("trak") {
-		builder, edits := t.builders[track.findBox("tkhd").getWordAfterTimes()], track.findBox("edts", "elst")
-		if len(builder.edits.starts) != 1 || !builder.edits.isOpen {
-			continue
+		if builder := t.builders[track.findBox("tkhd").getWordAfterTimes()]; len(builder.edits.starts) == 1 && builder.edits.isOpen {
+			if ticks := max(builder.countPresentableTicks(), builder.endPTS-builder.edits.starts[0]); ticks > 0 {
+				t.patchLastEdit(track, editDurationField, t.convertToMovieTicks(builder, ticks))
+			}
 		}
-		// The duration, or its low word, starts the last entry.
-		entryWords := 3 + 2*edits.getVersion()
-		position := (2 + (edits.getWord(1)-1)*entryWords + edits.getVersion()) * wordBytes
-		ticks := max(builder.countPresentableTicks(), builder.endPTS-builder.edits.starts[0])
-		if ticks <= 0 || position+wordBytes > int64(len(edits)) {
-			continue
-		}
-		duration := math.Ceil(builder.getTimescale().ConvertToDuration(ticks).Seconds() * movieTimescale)
-		patch := Patch{
-			Offset: payloadOffset + int64(cap(t.movie)-cap(edits)) + position, Data: buildWords(min(int64(duration), math.MaxUint32)),
-		}
-		copy(edits[position:], patch.Data)
-		t.Patches, builder.edits = append(t.Patches, patch), parseEditList(edits)
 	}
+}
+
+// RevealReorderedFrames starts the only edit of video at its first frame, if it hides only the delay of a reordering that
+// the timestamps ignore. ffmpeg writes such an edit when it copies a raw stream. It reports whether it has added to Patches.
+func (t *Tables) RevealReorderedFrames(video *media.Video) bool {
+	builder, patchCount := t.builders[video.ID], len(t.Patches)
+	if !video.HasUnorderedTimestamps || t.isFragmented || builder == nil || len(builder.edits.starts) != 1 {
+		return false
+	}
+	start, movieRange := builder.edits.starts[0], builder.edits.ranges[0]
+	maxHiddenDuration := time.Duration(2*video.ReorderDepth+1) * video.SourceFrameDuration / 2
+	for track := range t.movie.listChildren("trak") {
+		if track.findBox("tkhd").getWordAfterTimes() == video.ID && start > 0 &&
+			builder.getTimescale().ConvertToDuration(start) < maxHiddenDuration {
+			t.patchLastEdit(track, editDurationField, movieRange[1]-movieRange[0]+t.convertToMovieTicks(builder, start))
+			t.patchLastEdit(track, editStartField, 0)
+		}
+	}
+	return len(t.Patches) > patchCount
+}
+
+// convertToMovieTicks rounds up.
+func (t *Tables) convertToMovieTicks(builder *trackBuilder, ticks int64) int64 {
+	return int64(math.Ceil(builder.getTimescale().ConvertToDuration(ticks).Seconds() * float64(t.getMovieTimescale())))
+}
+
+// The fields of an entry of an elst box.
+const editDurationField, editStartField = 0, 1
+
+// patchLastEdit sets the low word of a field in the last edit of track. It changes the moov box, and records that in Patches.
+func (t *Tables) patchLastEdit(track box, field, value int64) {
+	edits := track.findBox("edts", "elst")
+	fieldWords := 1 + edits.getVersion()
+	position := (1 + (edits.getWord(1)-1)*(2*fieldWords+1) + (field+1)*fieldWords) * wordBytes
+	if position+wordBytes > int64(len(edits)) {
+		return
+	}
+	payloadOffset := t.movieOffset + t.movieSize - int64(len(t.movie))
+	patch := Patch{Offset: payloadOffset + int64(cap(t.movie)-cap(edits)) + position, Data: buildWords(min(value, math.MaxUint32))}
+	copy(edits[position:], patch.Data)
+	t.Patches, t.builders[track.findBox("tkhd").getWordAfterTimes()].edits = append(t.Patches, patch), parseEditList(edits)
 }
 
 // hideIncompleteBox takes the last fragment of a recording that was interrupted at endOffset.

@@ -136,6 +136,11 @@ func (s *Survey) ListFrameTimes(layout Layout) (times []time.Duration) {
 	return times
 }
 
+// HasUntimedFrames reports, after ListFrameTimes, whether a frame of a program stream lacks its own timestamp.
+func (s *Survey) HasUntimedFrames() bool {
+	return s != nil && s.clock != nil && s.clock.hasUntimedFrames
+}
+
 // frameClock times the frames of a whole program stream, with bounded memory.
 type frameClock struct {
 	frameParser
@@ -146,7 +151,8 @@ type frameClock struct {
 	assignedCount int
 	resolved      []resolvedFrame
 	// sourceOffset is that of the latest resolved frame that has one.
-	sourceOffset int64
+	sourceOffset     int64
+	hasUntimedFrames bool
 }
 
 // resolvedFrame has the ticks after frameClock.reference, and the offset of the packet whose timestamp they follow from.
@@ -167,6 +173,8 @@ func (c *frameClock) resolveFrames(keptCount int) {
 	unassignedCount := min(keptCount, 2) // The last frames are incomplete.
 	c.timestamps = assignTimestamps(c.frames[c.assignedCount:], len(c.frames)-c.assignedCount-unassignedCount, c.timestamps)
 	resolved, count := slices.Clone(c.frames), len(c.frames)-keptCount
+	c.hasUntimedFrames = c.hasUntimedFrames ||
+		slices.ContainsFunc(resolved[:len(resolved)-unassignedCount], func(f frame) bool { return math.IsNaN(f.seconds) })
 	setFlushTimes(resolved)
 	if interpolateTimes(sortByPresentation(resolved)) != nil {
 		for _, current := range resolved[:count] {
