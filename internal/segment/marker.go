@@ -15,6 +15,8 @@ const (
 	TrackReplacements Track = 0x013
 	// TrackSidecarRevisions gains an object, which is the new sidecar revision, whenever the version's sidecars change.
 	TrackSidecarRevisions Track = 0x014
+	// TrackEncryptions gains an object whenever another version of the title is an encrypted file, and whenever that ends.
+	TrackEncryptions Track = 0x015
 	// TrackMounts gains an object, which lists the mounts on the title's path, whenever a gateway finds it on others.
 	TrackMounts Track = 0x018
 )

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -35,9 +36,44 @@ func TestProxyMayNotServeThePlaintextOfATitleThatWasEncrypted(t *testing.T) {
 			require.Equal(h, 410, h.authorizeCacheHit(file))
 			require.Equal(h, 410, h.sendGet(formatTrackURL(film, file)).Code)
 		}
-	}, func(config *Config) {
-		config.Catalog = sealingCatalog{sidecarCatalog{fakeCatalog: config.Catalog.(*fakeCatalog)}}
-	})
+	}, useSealingCatalog)
+}
+
+func useSealingCatalog(config *Config) {
+	config.Catalog = sealingCatalog{sidecarCatalog{fakeCatalog: config.Catalog.(*fakeCatalog)}}
+}
+
+func TestSourceOutageServesNoPlaintextOfATitleThatAnotherGatewaySawEncrypted(t *testing.T) {
+	url, encrypted := formatTrackURL(film, "0.m4s"), segment.NewTitleRef(filmID, "encrypted", profile, 0)
+	for _, wasReplacementRecorded := range []bool{false, true} {
+		runTest(t, func(idle *harness) {
+			idle.publishSegment(0)
+			require.Equal(idle, 200, idle.sendGet(url).Code)
+			observer := idle.restartGateway(useSealingCatalog)
+			observer.catalog.setRevision(filmName, encrypted.Revision)
+			if wasReplacementRecorded { // Release c36299b recorded only that.
+				manifest := *filmManifest
+				manifest.Origin = segment.Origin{Revision: encrypted.Revision, ProbedAt: time.Now()}
+				observer.publishManifest(encrypted, &manifest, true)
+				observer.store.publishObject(film.Key(segment.TrackReplacements, 0), []byte("marker"), false)
+			}
+			require.Equal(observer, 410, observer.sendGet(url).Code)
+			for _, h := range []*harness{idle, observer.restartGateway(useSealingCatalog)} {
+				h.startSourceOutage(observer)
+				require.Equal(h, 410, h.sendGet(url).Code)
+				require.NotEqual(h, 204, h.authorizeCacheHit("0.m4s"))
+				if wasReplacementRecorded {
+					require.Equal(h, encrypted.Version.String(), decodeResponse[client.Title](h, h.sendGet(filmURL)).Version)
+				}
+			}
+
+			observer.catalog.setRevision(filmName, film.Revision)
+			require.Equal(observer, 200, observer.sendGet(url).Code)
+			restarted := observer.restartGateway(useSealingCatalog)
+			restarted.startSourceOutage(observer)
+			require.Equal(restarted, 200, restarted.sendGet(url).Code)
+		}, useSealingCatalog)
+	}
 }
 
 func TestCacheHitKeepsASupersededVersionWatched(t *testing.T) {

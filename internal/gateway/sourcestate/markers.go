@@ -14,6 +14,7 @@ import (
 
 // Markers tell the gateways that cannot reach the source what others have last seen there. A version is
 // deleted while it has an odd number in segment.TrackDeletions, and replaced while it has in segment.TrackReplacements.
+// Its unsealed objects need the source's confirmation while it has in segment.TrackEncryptions.
 
 const (
 	// maxMarkerCount bounds what gateways store while their copies of the source disagree.
@@ -108,7 +109,7 @@ func (t *Tracker) updateMarkers(
 	if err != nil {
 		return err
 	}
-	markers := listMissingMarkers(CountEntries(entries), current)
+	markers := listMissingMarkers(CountEntries(entries), current, status.Value)
 	if len(markers) > 0 {
 		if status = t.statuses.confirmValue(ctx, id, status); status.Err != nil || status.Value.isUnrecorded != isUnrecorded {
 			return status.Err
@@ -123,13 +124,17 @@ func (t *Tracker) updateMarkers(
 
 // listMissingMarkers returns the keys that updateMarkers must add to a title with counts, the result of CountEntries.
 // Replacements come first: a version that is no longer marked as deleted must not pass for the current one meanwhile.
-func listMissingMarkers(counts map[segment.Key]uint32, current *segment.TitleVersion) []segment.Key {
+func listMissingMarkers(counts map[segment.Key]uint32, current *segment.TitleVersion, status Status) []segment.Key {
 	var replacements, deletions []segment.Key
 	for first := range counts {
 		if first.Track != segment.TrackManifest {
 			continue
 		}
 		version := first.Title
+		if count := counts[version.Key(segment.TrackEncryptions, 0)]; status.isEncryptionKnown &&
+			(count%2 == 1) != (status.mayReplacePlaintext() && version != *current) {
+			replacements = append(replacements, version.Key(segment.TrackEncryptions, count))
+		}
 		if count := counts[version.Key(segment.TrackReplacements, 0)]; current != nil && (count%2 == 1) != (version != *current) {
 			replacements = append(replacements, version.Key(segment.TrackReplacements, count))
 		}
@@ -201,7 +206,7 @@ func (t *Tracker) hasExhaustedMarkers(id string, version segment.TitleVersion) b
 	isExhausted := func(track segment.Track) bool {
 		return countMarkers(title, track) >= maxMarkerCount && !isMarked(title, track)
 	}
-	return isExhausted(segment.TrackDeletions) || isExhausted(segment.TrackReplacements)
+	return isExhausted(segment.TrackDeletions) || isExhausted(segment.TrackReplacements) || isExhausted(segment.TrackEncryptions)
 }
 
 func isMarked(title *storeview.Title, track segment.Track) bool {

@@ -45,6 +45,11 @@ func (s Status) IsNewerThanMarkers() bool {
 	return s.isUnrecorded != nil && s.isUnrecorded.Load()
 }
 
+// mayReplacePlaintext reports whether the title is encrypted under a name that a plain file can have too.
+func (s Status) mayReplacePlaintext() bool {
+	return s.isEncrypted && !sealed.IsEncryptedName(s.Title.ID)
+}
+
 // inheritMarkerState returns s as the successor of previous.
 func (s Status) inheritMarkerState(previous Status) Status {
 	s.wasPresent = previous.HasTitle() || previous.wasPresent && previous.IsNewerThanMarkers()
@@ -52,6 +57,9 @@ func (s Status) inheritMarkerState(previous Status) Status {
 	if s.isUnrecorded == nil || s.Title != previous.Title {
 		s.isUnrecorded, s.excessMarkerTracks = new(atomic.Bool), new(sync.Map)
 		s.isUnrecorded.Store(!s.HasTitle() || s.Title != previous.Title && (previous.HasTitle() || previous.NotFoundErr != nil))
+	}
+	if s.mayReplacePlaintext() && !previous.isEncrypted {
+		s.isUnrecorded.Store(true)
 	}
 	return s
 }
@@ -96,11 +104,15 @@ func (t *Tracker) CheckSealing(ctx context.Context, id string, version segment.T
 		return nil
 	}
 	if !sealed.IsEncryptedName(id) {
-		status := t.statuses.getLatest(id)
-		if status.Value.isEncrypted && status.Value.Title.TitleVersion != version {
+		title := t.config.View.AcquireTitle(id, version)
+		defer title.Release()
+		status, wasSeenEncrypted := t.statuses.getLatest(id), isMarked(title, segment.TrackEncryptions)
+		if wasSeenEncrypted || status.Value.isEncrypted && status.Value.Title.TitleVersion != version {
 			status = t.statuses.reloadValue(ctx, id, sourceWaitTimeout) // Another gateway may have seen a change first.
 		}
-		if !status.Value.isEncrypted {
+		if wasSeenEncrypted && (status.Err != nil || !status.Value.isEncryptionKnown) {
+			return problem.Errorf(problem.VersionGone, "title %q was last seen encrypted: get the title again for its new URLs", id)
+		} else if !status.Value.isEncrypted {
 			return nil
 		}
 		if current, err := t.versions.SkipEndedGenerations(ctx, status.Value.Title); err != nil {
