@@ -20,6 +20,10 @@ import (
 
 // writeGCMChunks splits clear.mp4 into AES-256-GCM chunks in directory, and returns their key file.
 func writeGCMChunks(t *testing.T, archive sampleArchive, directory string) string {
+	return writeGCMChunksOfSize(t, archive, directory, 200_000)
+}
+
+func writeGCMChunksOfSize(t *testing.T, archive sampleArchive, directory string, chunkBytes int) string {
 	plaintext, err := os.ReadFile(archive.getPath("clear.mp4"))
 	require.NoError(t, err)
 	key := slices.Repeat([]byte{7}, 32)
@@ -28,7 +32,7 @@ func writeGCMChunks(t *testing.T, archive sampleArchive, directory string) strin
 	aead, err := cipher.NewGCMWithRandomNonce(block)
 	require.NoError(t, err)
 	require.NoError(t, os.Mkdir(archive.getPath(directory), 0o700))
-	for index, part := range slices.Collect(slices.Chunk(plaintext, 200_000)) {
+	for index, part := range slices.Collect(slices.Chunk(plaintext, chunkBytes)) {
 		path := archive.getPath(fmt.Sprintf("%s/part%d", directory, index))
 		require.NoError(t, os.WriteFile(path, aead.Seal(nil, nil, part, nil), 0o600))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/media/h264"
@@ -113,15 +114,14 @@ func TestSegmentsPlayBetweenThoseOfAnotherX264(t *testing.T) {
 	require.Subset(t, units, slices.Concat(record.SPSnalus, record.PPSnalus))
 }
 
-func TestTitleDataOfAnotherReleaseIsProbedAgain(t *testing.T) {
+// Every release has written reader.TitleDataFormat, so only a later one can have stored another.
+func TestTitleDataOfAnUnknownFormatYieldsNoSegment(t *testing.T) {
 	t.Parallel()
 	title := probeTitle(t, signal{extension: "mkv"}.generateSource(t))
-	expected := title.encodeTrack(t, segment.Track360p, 2)
-	title.Manifest.EncoderData, title.IndexPages = []byte(`{"Format": 99, "Description": []}`), nil
-	require.True(t, bytes.Equal(expected, title.encodeTrack(t, segment.Track360p, 2)))
-	title.Manifest.Duration /= 2
-	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
-	require.ErrorIs(t, err, segment.ErrSuperseded)
+	title.Manifest.EncoderData = bytes.Replace(title.Manifest.EncoderData, []byte(`"Format":2`), []byte(`"Format":99`), 1)
+	segments, err := title.encodeRun(t, segment.Track360p, 0, 1)
+	require.ErrorIs(t, err, reader.ErrTitleDataFormat)
+	require.Empty(t, segments)
 }
 
 func TestErrorsOfAnEncryptedTitleQuoteNoSourceText(t *testing.T) {
