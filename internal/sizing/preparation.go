@@ -60,7 +60,7 @@ func (s Step) scale(factor float64, parallelism int) Step {
 func (s *Sample) PredictPreparation(titleCount, slotCount int) Preparation {
 	factor := float64(titleCount) / float64(s.PlayableCount+s.FailedCount)
 	return Preparation{
-		SlotCount: slotCount, Onboard: s.onboarding.scale(factor, onboardParallelism),
+		SlotCount: slotCount, Onboard: s.onboarding.scale(factor, min(onboardParallelism, titleCount)),
 		Index:    s.indexing.scale(factor, min(slotCount, titleCount)),
 		WarmSlow: s.warming.scale(factor*float64(s.SlowCount)/max(s.warming.TitleCount, 1), slotCount),
 	}
