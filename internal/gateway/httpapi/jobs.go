@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/jobs"
 	"github.com/dimora/playhead/internal/problem"
@@ -42,7 +45,8 @@ func readJobRequest(c *call) (request client.JobRequest, _ error) {
 	if header := c.request.Header; header["Origin"] != nil && !strings.HasPrefix(header.Get("Content-Type"), contentTypeJSON[0]) {
 		return request, problem.Errorf(codeInvalidRequest, "Content-Type is not %s", contentTypeJSON[0])
 	}
-	decoder := json.NewDecoder(http.MaxBytesReader(c.writer, c.request.Body, maxJobRequestBytes))
+	body := http.MaxBytesReader(c.writer, c.request.Body, maxJobRequestBytes)
+	decoder := json.NewDecoder(transform.NewReader(body, unicode.BOMOverride(transform.Nop))) // PowerShell writes a BOM.
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&request)
 	if _, trailingErr := decoder.Token(); err == nil && !errors.Is(trailingErr, io.EOF) {

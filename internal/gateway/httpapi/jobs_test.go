@@ -222,7 +222,7 @@ func TestMalformedJobsAreRefusedWithTheCause(t *testing.T) {
 			``:                                                    "not a job",
 			`{"kind": "index"}`:                                   "titles lists no",
 			`{"kind": "warm", "titles": ["a/b"]}`:                 `"a/b" is malformed`,
-			formatJob(`"kind": "warm"`):                           "another job",
+			"\ufeff" + formatJob(`"kind": "warm"`):                "another job",
 			formatJob(`"kind": "check"`):                          `kind is "check"`,
 			formatJob(`"kind": "index"`) + "{}":                   "second document",
 			formatJob(`"kind": "warm", "to": 2`):                  `unknown field "to"`,

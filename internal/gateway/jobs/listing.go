@@ -137,11 +137,11 @@ func (w *walk) visitArguments(ctx context.Context, resumed *Item, visit func(Ite
 				break
 			}
 		}
-		if isEmpty && item.Failure == "" && named.path == "" {
-			item.Failure = "the source has no title"
+		if isEmpty && item.Failure == "" && isDirectory(named.path) {
+			item.Failure = string(problem.TitleNotFound) + ": it is no title, and no directory that holds one"
 		}
 		if isEmpty {
-			visit(item) // If it is no title either, its look-up reports the cause.
+			visit(item)
 		} else {
 			w.visitChildren(ctx, argument, named.children, visit)
 		}
