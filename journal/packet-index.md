@@ -22,6 +22,9 @@ bytes without the views that rewrite timestamps. The first parameter sets preced
 
 MPEG video in a program stream already used the resident encoder. The index only replaces its bisection.
 
+At first, the probe of a source within the read budget also built the index, since it reads every packet. Only the index pass does now. The tests of a lost connection
+and of a lack of memory in the ffmpeg program use small transport streams, and so do most tests of seeks: with the index they no longer reached the path that every large unindexed title takes.
+
 ## Results
 `go test ./internal/encoder/ffmpeg -run '^$' -bench PacketIndex -benchtime 1x -clips 'DIR/*'`: eight single segments on one thread, ffmpeg 5.1,
 1080p titles of 60 s with synthetic grain, a heavily loaded AMD EPYC. Three alternating runs (one for MPEG-PS). Megabytes are those that a job

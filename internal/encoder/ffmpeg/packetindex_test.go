@@ -199,7 +199,7 @@ func TestRandomAccessByPacketIndexMatchesSeeks(t *testing.T) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))
-			probeTitle(t, drawMPEGSource(t, random)).requireSameOutput(t, random)
+			newTestTitle(t, drawMPEGSource(t, random)).indexSource(t).requireSameOutput(t, random)
 		})
 	}
 }
@@ -224,7 +224,7 @@ func TestRandomAccessToFieldsByPacketIndexMatchesSeeks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			title := probeTitle(t, data)
+			title := newTestTitle(t, data).indexSource(t)
 			title.requireIndexedJobs(t)
 			title.requireSameOutput(t, rand.New(rand.NewPCG(0, 0)))
 		})
@@ -242,7 +242,7 @@ func TestRandomAccessToMXFByPacketIndexMatchesSeeks(t *testing.T) {
 				drawElement(random, "", " -pix_fmt yuv422p -colorspace bt709 -aspect 16:9", " -flags +cgop -sc_threshold 1000000000"),
 				" -c:a ", drawElement(random, "pcm_s16le", "pcm_s24le"), drawElement(random, "", " -ac 6", " -ac 1 -map 0 -map 1 -map 1"))}
 			t.Logf("%+v", source)
-			title := probeTitle(t, source.generateSource(t))
+			title := newTestTitle(t, source.generateSource(t)).indexSource(t)
 			data, err := reader.DecodeTitleData(title.Manifest)
 			require.NoError(t, err)
 			require.Len(t, data.MXF, len(data.Description.ListMediaStreams()))
@@ -277,8 +277,8 @@ func TestIndexedTitlePlaysPastAMissingChunk(t *testing.T) {
 	} {
 		t.Run(extension, func(t *testing.T) {
 			t.Parallel()
-			title := probeTitle(t, generateFile(t, extension,
-				"-f lavfi -i testsrc2=s=96x64:d=24,noise=alls=60:allf=t -f lavfi -i sine=d=24:r=48000 %s -g 25 -b:v 2M", options))
+			title := newTestTitle(t, generateFile(t, extension,
+				"-f lavfi -i testsrc2=s=96x64:d=24,noise=alls=60:allf=t -f lavfi -i sine=d=24:r=48000 %s -g 25 -b:v 2M", options)).indexSource(t)
 			title.threadCount = 1
 			tracks, expected := []segment.Track{segment.Track360p, firstAudioTrack}, map[segment.Track][]byte{}
 			for _, track := range tracks {
@@ -307,7 +307,7 @@ func TestIndexPassResumesAnMPEGStreamAfterAMissingChunk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			intact, title, size := probeTitle(t, data), newTestTitle(t, data), int64(len(data))
+			intact, title, size := newTestTitle(t, data).indexSource(t), newTestTitle(t, data), int64(len(data))
 			file := gappedFile{title.file, []source.Range{{Start: size * 35 / 100, End: size * 6 / 10}}}
 			title.Probe, title.threadCount, intact.threadCount = title.runIndexPass(t.Context(), t, file).Probe, 1, 1
 			for _, track := range []segment.Track{segment.Track360p, firstAudioTrack} {
@@ -338,7 +338,7 @@ func TestPacketIndexAssumesNoParameterSetsOfAMissingChunk(t *testing.T) {
 	data := generateFile(t, "mp4", "-f lavfi -i color=gray:s=128x96:r=25:d=80,noise=alls=40:allf=t -c:v libx264 -preset superfast "+
 		"-g 25 -sc_threshold 0 -b_strategy 0 -x264opts open-gop=1 -qp 10")
 	data = generateFile(t, "ts", "-i %s -c copy", writeTemporaryFile(t, "open.mp4", data))
-	intact, title := probeTitle(t, data), newTestTitle(t, data)
+	intact, title := newTestTitle(t, data).indexSource(t), newTestTitle(t, data)
 	intact.encodeWithInit(t, segment.Track360p, 30)
 	require.Empty(t, intact.warnings.String())
 	title.loseMiddleChunk().indexSource(t)
@@ -354,5 +354,5 @@ func TestHEVCSeekOmitsAnEarlierPictureWithoutATimestamp(t *testing.T) {
 			removeTimestamps(header)
 		}
 	})
-	require.Equal(t, listNumbers(144, 156), probeTitle(t, data).removePacketIndex(t).decodeSegment(t, 3))
+	require.Equal(t, listNumbers(144, 156), probeTitle(t, data).decodeSegment(t, 3))
 }

@@ -119,6 +119,8 @@ func (p *titleProbe) inspectPackets(ctx context.Context) error {
 		}
 	}
 	p.data.IsComplete = p.readsEveryPacket || p.isSmall() // Live Matroska still plays past a missing chunk.
-	p.facts.AddPacketIndex(&p.data, p.file.Size(), &p.pages)
+	if p.readsEveryPacket {
+		p.facts.AddPacketIndex(&p.data, p.file.Size(), &p.pages)
+	}
 	return p.facts.Complete(ctx, title, p.source)
 }

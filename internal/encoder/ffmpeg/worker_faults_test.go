@@ -37,7 +37,7 @@ func TestBrokenFFprobeFailsProbesAndEncodes(t *testing.T) {
 }
 
 func TestFailedAllocationIsNotConcealedInATransportStream(t *testing.T) {
-	title, scriptPath := probeTitle(t, signal{extension: "ts"}.generateSource(t)).removePacketIndex(t), wrapFFmpeg(t)
+	title, scriptPath := probeTitle(t, signal{extension: "ts"}.generateSource(t)), wrapFFmpeg(t)
 	for log, isShortage := range map[string]bool{
 		`[h264 @ 0x1] [error] get_buffer() failed`:                                              true,
 		`[mpeg2video @ 0x1] [error] get_buffer() failed (-12 (nil))`:                            true,

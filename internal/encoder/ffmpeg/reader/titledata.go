@@ -62,7 +62,7 @@ type TitleData struct {
 	MP4      mp4.Index       `json:",omitempty"`
 	Matroska *matroska.Index `json:",omitempty"`
 	mpeg.Layout
-	// MPEG and MXF are set by a complete probe of such a source.
+	// MPEG and MXF are set by the index pass of such a source.
 	MXF  mxf.Index  `json:",omitempty" output:"-"`
 	MPEG mpeg.Index `json:",omitempty" output:"-"`
 	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
