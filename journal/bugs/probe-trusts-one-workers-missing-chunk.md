@@ -27,6 +27,10 @@ or if the scheduler knows no other worker. Two more ways came to light: any earl
 worker that took no claims for a moment. The price is the 44 s above, for a title that is damaged *and* whose only other worker hangs. If that worker keeps failing, viewers
 get `source_unavailable` until it recovers or is stopped. I chose that over 410 for intact titles, which needs only one fault.
 
+**Fourth fix.** On real workers that price had no bound: beside one worker whose S3 requests hung, a damaged title answered 503 or 502 for all 100 s of a test.
+The first worker now publishes after 30 s, if each other one is stalled, overdue, failing or silent. A 410 for an intact title then needs two faults at once, one of them
+for 30 s. A worker that is only busy is still awaited without a timeout (`TestAHungProbeBlocksAnIncompleteHedgeForThirtySeconds`, `TestAnIncompletePassWaitsForABusyWorkerWithoutATimeout`).
+
 **Tests.** `TestAnIncompleteProbeNeedsASecondWorker`, `TestAnIncompleteHedgeOfAProbeNeedsASecondWorker`, `TestProbeWithoutAClaimStopsAtAMissingChunk`,
 `TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe`, `TestAnIncompleteProbeDoesNotHedgeItsSlowRetry`, `TestAThirdWorkerReplacesAnIncompleteHedge`,
 `TestAnIncompleteProbeWaitsForAWorkerThatTakesNoClaims` and `TestAnotherErrorDoesNotConfirmAnIncompleteProbe`. Two tests that required the timeouts were deleted.

@@ -27,6 +27,8 @@ const (
 type failure struct {
 	// incompleteProbers holds the workers whose probe has lacked a chunk. A later success proves no fault of theirs.
 	incompleteProbers []*worker
+	// confirmationDeadline is confirmationTimeout after the last of them was added.
+	confirmationDeadline time.Duration
 
 	err          error
 	failedAt     time.Duration

@@ -154,14 +154,14 @@ func (t *leaseTable) addHedge(added *lease) {
 }
 
 // selectHedgeTarget returns the worker for a hedge of held, or nil. The only worker whose probe was incomplete
-// would fail again.
+// would fail again until confirmationTimeout.
 func (t *leaseTable) selectHedgeTarget(held *lease, pending *pendingSegment) *worker {
 	target := t.pool.findTargetExcept(held.holder)
 	if target == nil {
 		return nil
 	}
 	target = t.pool.selectReadingTarget(target, pending)
-	if failed := pending.failure; failed != nil && slices.Equal(failed.incompleteProbers, []*worker{target}) {
+	if failed := pending.failure; failed != nil && failed.incompleteProbers != nil && t.needsConfirmation(target, failed) {
 		return t.pool.findTargetExcept(held.holder, target)
 	}
 	return target

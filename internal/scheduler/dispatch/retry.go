@@ -14,6 +14,8 @@ const (
 	otherWorkerTimeout = 2 * time.Second
 	// confirmingWorkerCount is the number of workers that must fail before a permanent error reaches viewers.
 	confirmingWorkerCount = 2
+	// confirmationTimeout is the time after which a worker may publish an incomplete probe alone, if no other can read the source.
+	confirmationTimeout = 30 * time.Second
 )
 
 // retry is a failed segment that is tried on another worker, because the fault can be the worker's own.
@@ -33,6 +35,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	}
 	if problem.GetCode(failed.err) == problem.IncompleteProbe && !slices.Contains(failed.incompleteProbers, held.holder) {
 		failed.incompleteProbers = append(failed.incompleteProbers, held.holder)
+		failed.confirmationDeadline = t.now + confirmationTimeout
 	}
 	// A worker that fails again, while the others are busy, confirms nothing.
 	if !slices.Contains(failed.workers, held.holder) {
@@ -48,12 +51,27 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 }
 
 // needsCompleteProbe reports whether another worker must confirm an unreadable chunk that holder finds.
-// No timeout ends that: a slow or stalled worker says nothing about the chunk.
 func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
-	failed := first.track.ensurePending(first.index).failure
-	isOther := func(prober *worker) bool { return prober != holder }
-	isConfirmed := failed != nil && slices.ContainsFunc(failed.incompleteProbers, isOther)
-	return !isConfirmed && len(t.pool.workers) > 1
+	return t.needsConfirmation(holder, first.track.ensurePending(first.index).failure)
+}
+
+// needsConfirmation takes a failure that can be nil. A busy worker says nothing about a chunk, so it is awaited without a timeout.
+func (t *leaseTable) needsConfirmation(holder *worker, failed *failure) bool {
+	if failed == nil || len(failed.incompleteProbers) == 0 {
+		return len(t.pool.workers) > 1
+	}
+	return len(t.pool.workers) > 1 && slices.Equal(failed.incompleteProbers, []*worker{holder}) &&
+		(t.now < failed.confirmationDeadline || t.pool.hasReaderExcept(holder))
+}
+
+// hasReaderExcept reports whether another worker takes claims, and shows no fault of its source.
+func (p *workerPool) hasReaderExcept(excluded *worker) bool {
+	for _, other := range p.workers {
+		if other != excluded && len(other.slots) > 0 && !other.mayLackSource() && p.now >= other.sourceFailureExpiresAt {
+			return true
+		}
+	}
+	return false
 }
 
 // findTargetExcept returns the best other worker that takes claims, or nil.

@@ -164,6 +164,32 @@ func TestAnIncompleteHedgeDoesNotOvertakeAVerySlowProbe(t *testing.T) {
 	}
 }
 
+func TestAHungProbeBlocksAnIncompleteHedgeForThirtySeconds(t *testing.T) {
+	for _, sourceStall := range []string{"", "no answer"} {
+		t.Run(sourceStall, func(t *testing.T) {
+			h, report := failIncompleteHedge(t), claim.Report{Slots: claim.Slots{0}, SourceStall: sourceStall}
+			sendReports := func() []claim.Claim { return append(h.sendReport(1, report), h.reportSlots(2, claim.IdleSlack)...) }
+			require.Empty(t, h.advanceTime(29*time.Second, sendReports))
+			claims := h.advanceTime(2*time.Second, sendReports)
+			require.Len(t, claims, 1)
+			require.False(t, claims[0].NeedsCompleteProbe)
+		})
+	}
+}
+
+func TestAnIncompletePassWaitsForABusyWorkerWithoutATimeout(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, 0)...) }
+	reportSlots()
+	claims := h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background))
+	for ; h.now < time.Minute; claims = h.advanceTime(time.Second, reportSlots) {
+		for ; len(claims) > 0; claims = append(claims[1:], h.failIncompleteProbe(claims[0])...) {
+			require.True(t, claims[0].NeedsCompleteProbe, "worker %d at %s", h.holders[claims[0].ID], h.now)
+		}
+	}
+	require.Empty(t, h.failures)
+}
+
 func TestAnIncompleteProbeWaitsForAWorkerThatTakesNoClaims(t *testing.T) {
 	h := newSchedulerHarness(t, dispatch.Config{})
 	reportSlots := func() []claim.Claim { return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2)...) }
