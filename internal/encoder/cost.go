@@ -18,16 +18,26 @@ type CostEstimator interface {
 	EstimateCosts(job Job) []time.Duration
 }
 
-// MeasureEncodeTimes returns SeekTime and SegmentTime of a segment.IndexRecord. It encodes the costliest segment
+// MeasureEncodeTimes returns a record with SeekTime and SegmentTime. It encodes the costliest segment
 // and the next one, at 720p or else 360p, with the Title, Manifest, File, LoadIndexPage and Suspension of job.
 // getBusyTime is the clock. The time of a segment that cannot be encoded is zero.
-func MeasureEncodeTimes(
-	ctx context.Context, measured Encoder, job Job, getBusyTime func() time.Duration,
-) (seekTime, segmentTime time.Duration) {
+func MeasureEncodeTimes(ctx context.Context, measured Encoder, job Job, getBusyTime func() time.Duration) segment.IndexRecord {
+	first := timeEncode(ctx, measured, job, getBusyTime)
+	if !first.IsSlow() {
+		return first
+	}
+	// The first time can include the start of a process, or a moment of contention for the core.
+	if second := timeEncode(ctx, measured, job, getBusyTime); second.SeekTime > 0 {
+		return second
+	}
+	return first
+}
+
+func timeEncode(ctx context.Context, measured Encoder, job Job, getBusyTime func() time.Duration) (record segment.IndexRecord) {
 	manifest := job.Manifest
 	video := cmp.Or(manifest.FindTrack(segment.Track720p), manifest.FindTrack(segment.Track360p))
 	if video == nil {
-		return 0, 0
+		return record
 	}
 	start := manifest.SourceCosts.FindCostliest(manifest.SegmentCount() / 2)
 	job.Track, job.Tier, job.Threads = video.Track, demand.Background, 1
@@ -44,10 +54,10 @@ func MeasureEncodeTimes(
 		})
 	}
 	if len(times) > 1 {
-		segmentTime = min(times[0], times[1])
+		record.SegmentTime = min(times[0], times[1])
 	}
 	if len(times) > 0 {
-		seekTime = times[0] - segmentTime*(seekPartCount-1)/seekPartCount
+		record.SeekTime = times[0] - record.SegmentTime*(seekPartCount-1)/seekPartCount
 	}
-	return seekTime, segmentTime
+	return record
 }

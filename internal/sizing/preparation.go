@@ -129,16 +129,13 @@ func (t *probedTitle) measureIndexPass(ctx context.Context) (usage, error) {
 	return used, err
 }
 
-// measureEncodeTimes runs the encode with which an index pass ends. A title that seems slow is timed again, without its reads.
-func (t *probedTitle) measureEncodeTimes(ctx context.Context) (record segment.IndexRecord, first usage, err error) {
+// measureEncodeTimes runs the encodes with which an index pass ends.
+func (t *probedTitle) measureEncodeTimes(ctx context.Context) (record segment.IndexRecord, total usage, err error) {
 	_, err = t.measureUsage(ctx, func(tool *ffmpeg.Encoder, file source.File, used *usage) error {
 		job := encoder.Job{Title: t.ref, Manifest: t.probe.Manifest, File: file, LoadIndexPage: t.probe.LoadIndexPage}
-		getTime := func() time.Duration { return time.Since(used.startedAt) }
-		record.SeekTime, record.SegmentTime = encoder.MeasureEncodeTimes(ctx, tool, job, getTime)
-		if first = used.sampleCounters(); record.IsSlow() {
-			record.SeekTime, record.SegmentTime = encoder.MeasureEncodeTimes(ctx, tool, job, getTime)
-		}
+		record = encoder.MeasureEncodeTimes(ctx, tool, job, func() time.Duration { return time.Since(used.startedAt) })
+		total = used.sampleCounters()
 		return nil
 	})
-	return record, first, err
+	return record, total, err
 }

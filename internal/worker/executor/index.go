@@ -206,10 +206,10 @@ func (e *Executor) reloadManifest(ctx context.Context, task Task, name string) (
 
 func (p *indexPass) buildRecord(ctx context.Context, probe encoder.Probe) segment.IndexRecord {
 	task := p.task
-	record := segment.IndexRecord{Damage: p.result.Detail, HasOriginal: probe.Manifest.FindTrack(segment.TrackOriginal) != nil}
-	record.SeekTime, record.SegmentTime = encoder.MeasureEncodeTimes(ctx, p.executor.config.Encoder, encoder.Job{
+	record := encoder.MeasureEncodeTimes(ctx, p.executor.config.Encoder, encoder.Job{
 		Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
 		Suspension: task.Suspension,
 	}, task.GetBusyTime)
+	record.Damage, record.HasOriginal = p.result.Detail, probe.Manifest.FindTrack(segment.TrackOriginal) != nil
 	return record
 }
