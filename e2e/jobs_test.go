@@ -75,6 +75,7 @@ func TestJobsContinuePastDamagedTitlesAndListThem(t *testing.T) {
 		return names
 	}
 	require.Equal(t, []string{"term/gap.playhead"}, listDamagedNames())
+	require.Regexp(t, `DAMAGED TITLE +CAUSE\nterm/gap.playhead +chunk`, runProgram(t, playheadPath, "status", location))
 
 	require.NoError(t, os.Rename(hiddenChunk, lostChunk))
 	results, isSuccess = runJobCommand(t, "index", location, "term", "--exclude=term/disk", "--exclude=*/notes.*")

@@ -17,6 +17,8 @@ import (
 
 const unknownValue = "unknown"
 
+const maxPrintedDamagedTitles = 20
+
 func newStatusCommand() *cobra.Command {
 	var options gatewayClientOptions
 	var isJSON, isCheck bool
@@ -83,6 +85,16 @@ func describeStatus(text *report, status *client.Status) {
 	}
 	for _, title := range status.HotTitles {
 		text.addRow(title.ViewerCount, title.Name)
+	}
+	if len(status.DamagedTitles) > 0 {
+		text.startTable("DAMAGED TITLE", "CAUSE")
+	}
+	for offset, title := range status.DamagedTitles {
+		if offset == maxPrintedDamagedTitles {
+			text.addRow(fmt.Sprintf("%d more", len(status.DamagedTitles)-offset), "--json lists them")
+			break
+		}
+		text.addRow(title.Name, title.Detail)
 	}
 }
 
