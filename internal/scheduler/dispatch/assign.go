@@ -85,7 +85,7 @@ func (q *workQueue) answerRequests(requester *worker, count int) {
 		switch {
 		case q.leases.claimRetry(requester):
 		case slack > shareQueueSlack && q.isShareDue() && q.claimBackground(requester, shareClaimSlack):
-		case head != nil && slack > 0 && q.claimJobShare(requester):
+		case head != nil && head.viewer.findTier(head.index) != demand.Must && q.claimJobShare(requester):
 		case head != nil && q.pool.selectCursorTarget(requester, head) != requester && q.pushCursor(requester, head, slack):
 		case head != nil:
 			q.leases.sendClaim(requester, head, q.planner.planClaim(requester, head, q.computeClaimSlack(head, slack)))
