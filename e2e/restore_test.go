@@ -154,13 +154,36 @@ func TestNoURLHasOtherBytesAfterAnySequenceOfRestores(t *testing.T) {
 	c.requireStatus(http.StatusGone, previous, inLaterBackup, inNoBackup)
 }
 
+// removeOriginMarkers removes the evidence of a copy, which a rollback of the file system does not leave.
+func removeOriginMarkers(t *testing.T, dataDirectory string) {
+	markers, _ := filepath.Glob(filepath.Join(dataDirectory, "store-*/consensus/origin-*"))
+	require.Len(t, markers, len(storeNames))
+	for _, marker := range markers {
+		require.NoError(t, os.Remove(marker))
+	}
+}
+
+func TestRunningClientReportsARollbackToAnAbandonedEpoch(t *testing.T) {
+	t.Parallel()
+	c := startRestoredCluster(t, "synthetic-1", buildFakeArguments()...)
+	undone, original, firstBackup := formatFakeSegment(0), c.waitForVersion(""), c.takeBackup()
+	c.restoreBackup(firstBackup)
+	abandoned, snapshot := c.waitForVersion(original), c.takeBackup()
+	removeOriginMarkers(t, snapshot)
+	c.requireStatus(http.StatusOK, abandoned, undone)
+	c.restoreBackup(firstBackup)
+	previous := c.waitForVersion(abandoned)
+	c.restoreBackup(snapshot)
+	c.requireStatus(http.StatusOK, c.waitForVersion(previous), undone)
+	c.requireStatus(http.StatusGone, abandoned, undone)
+}
+
 func TestEachEvidenceOfARestoreEndsTheEpoch(t *testing.T) {
 	t.Parallel()
 	allNodes := append([]string{"gateway-0", "gateway-1", "scheduler-0", "scheduler-1", "worker-0", "worker-1"}, storeNames...)
 	for name, test := range map[string]struct {
 		restartedNodes, storeArguments []string
-		// isSnapshot removes the evidence in the files, which a rollback of the file system does not leave.
-		isSnapshot bool
+		isSnapshot                     bool
 	}{
 		"copied files":   {restartedNodes: allNodes},
 		"flag":           {restartedNodes: allNodes, isSnapshot: true, storeArguments: []string{"--restored"}},
@@ -174,13 +197,8 @@ func TestEachEvidenceOfARestoreEndsTheEpoch(t *testing.T) {
 			backup := c.takeBackup()
 			c.requireStatus(http.StatusOK, original, undone)
 			c.restartNodes(test.restartedNodes, func() {
-				replaceStoreDirectories(t, c.DataDirectory, backup)
-				markers, _ := filepath.Glob(filepath.Join(c.DataDirectory, "store-*/consensus/origin-*"))
-				require.Len(t, markers, len(storeNames))
-				for _, marker := range markers {
-					if test.isSnapshot {
-						require.NoError(t, os.Remove(marker))
-					}
+				if replaceStoreDirectories(t, c.DataDirectory, backup); test.isSnapshot {
+					removeOriginMarkers(t, c.DataDirectory)
 				}
 			}, test.storeArguments...)
 			restored := c.waitForVersion(original)

@@ -1672,7 +1672,7 @@ type WatchRequest struct {
 	UnsubscribedTitles [][]byte        `protobuf:"bytes,2,rep,name=unsubscribed_titles,json=unsubscribedTitles,proto3" json:"unsubscribed_titles,omitempty"`
 	// Set in the first request: the latest position that the client has received on any stream.
 	LastPosition *Position `protobuf:"bytes,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	// The series and the segment.Lineage at last_position.
+	// The series at last_position, and every epoch that the client has known until then.
 	Series        uint32   `protobuf:"fixed32,4,opt,name=series,proto3" json:"series,omitempty"`
 	Epochs        []uint32 `protobuf:"fixed32,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -3,6 +3,7 @@ package storeclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -21,9 +22,11 @@ type Watcher struct {
 	hasChanges wait.Signal
 	// position is the latest that a node has reported. Only the goroutine that calls onEvent uses it.
 	position *storepb.Position
-	// series and lineage are those of the latest EventSeries, and belong to the same goroutine.
-	series  segment.Series
-	lineage segment.Lineage
+	// series and epoch are those of the latest EventSeries, and belong to the same goroutine.
+	series segment.Series
+	epoch  segment.Epoch
+	// knownEpochs joins the lineages of all those events. A store that returns to one of them has not started it anew.
+	knownEpochs segment.Lineage
 
 	mutex         sync.Mutex
 	subscriptions map[segment.TitleVersion]subscription
@@ -152,9 +155,10 @@ func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
 	// A node that is behind position may not know the latest series or epoch.
 	isBehind := response.Position.GetAppliedIndex() < w.position.AppliedIndex && !response.IsRolledBack
 	series, lineage := segment.Series(response.Series), storepb.DecodeLineage(response.Epochs)
-	hasNewEpoch := !isBehind && lineage.GetLatest() != w.lineage.GetLatest()
+	hasNewEpoch := !isBehind && lineage.GetLatest() != w.epoch
 	if hasNewEpoch || !isBehind && series != w.series {
-		w.series, w.lineage = series, lineage
+		w.series, w.epoch = series, lineage.GetLatest()
+		w.knownEpochs = append(slices.DeleteFunc(w.knownEpochs, lineage.Contains), lineage...)
 		w.onEvent(model.Event{Kind: model.EventSeries, Series: series, Lineage: lineage})
 	}
 	// A client can have read objects after position, so a new epoch is a reset even if position has survived.

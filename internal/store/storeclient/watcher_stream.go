@@ -81,7 +81,7 @@ func (w *Watcher) followNode(ctx context.Context, member transport.Member) error
 		stream, err := storepb.NewStoreServiceClient(channel).Watch(ctx)
 		if err == nil {
 			err = stream.Send(&storepb.WatchRequest{
-				LastPosition: w.position, Series: uint32(w.series), Epochs: storepb.EncodeLineage(w.lineage),
+				LastPosition: w.position, Series: uint32(w.series), Epochs: storepb.EncodeLineage(w.knownEpochs),
 			})
 		}
 		if err != nil {
