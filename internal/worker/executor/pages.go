@@ -116,9 +116,28 @@ func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(con
 		})
 		if manifest.PagesHash != 0 && errors.Is(err, model.ErrNotFound) {
 			return e.rebuildPage(ctx, task, manifest, number)
+		} else if errors.Is(err, model.ErrDestroyed) {
+			return e.substitutePage(ctx, task, manifest, number, err)
 		}
 		return page, err
 	}
+}
+
+// substitutePage caches the pages of a new probe that have the digests in manifest. It fails with storeErr
+// unless the page number is among them. The version stays, because a restore can bring its object back.
+func (e *Executor) substitutePage(
+	ctx context.Context, task Task, manifest *segment.Manifest, number uint32, storeErr error,
+) (substitute []byte, err error) {
+	probe, err := e.config.Encoder.Probe(ctx, task.Title, task.getEncoderFile())
+	err = cmp.Or(err, storeErr)
+	for other, page := range probe.IndexPages {
+		if digest, isKnown := findPageDigest(manifest, uint32(other)); isKnown && xxhash.Sum64(page) == digest {
+			if e.indexPages.Set(e.newPageKey(task.Title.TitleVersion, manifest, uint32(other)), page); uint32(other) == number {
+				substitute, err = page, nil
+			}
+		}
+	}
+	return substitute, err
 }
 
 // loadPage waits up to pageTimeout for a page that can still be in transit.

@@ -39,7 +39,9 @@ func (s slowPageStore) PublishContent(
 }
 
 func (s slowPageStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
-	if data, exists := s.objects.Load(key); exists {
+	if data, exists := s.objects.Load(key); exists && data == nil {
+		return storeclient.Object{}, model.ErrDestroyed
+	} else if exists {
 		return storeclient.Object{Data: data.([]byte)}, nil
 	}
 	return storeclient.Object{}, model.ErrNotFound
@@ -80,6 +82,29 @@ func (pageEncoder) Encode(ctx context.Context, job encoder.Job, emit func(uint32
 	return emit(0, page)
 }
 
+func executePageTask(t *testing.T, store slowPageStore, track segment.Track, page string) error {
+	executor := New(Config{
+		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: pageEncoder{page: page},
+	})
+	t.Cleanup(executor.Close)
+	defer synctest.Wait()
+	task, _, _ := newTestTask(track, 1)
+	return executor.Execute(t.Context(), task)
+}
+
+func TestDestroyedIndexPageCostsAProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := slowPageStore{objects: &sync.Map{}}
+		require.NoError(t, executePageTask(t, store, segment.TrackManifest, "page"))
+		store.objects.Store(store.getPageKey(t), nil)
+		require.ErrorIs(t, executePageTask(t, store, segment.Track720p, "other"), model.ErrDestroyed)
+		require.NoError(t, executePageTask(t, store, segment.Track720p, "page"))
+		object, err := store.Get(t.Context(), testTitle.Key(segment.Track720p, 0))
+		require.NoError(t, err)
+		require.Equal(t, "page", string(object.Data))
+	})
+}
+
 func TestIndexPagesCanFollowTheirManifest(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		pageDelay   time.Duration
@@ -93,14 +118,7 @@ func TestIndexPagesCanFollowTheirManifest(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			objects := &sync.Map{}
 			executeTask := func(track segment.Track, page string, pageDelay time.Duration) error {
-				executor := New(Config{
-					Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile,
-					Store: slowPageStore{objects: objects, pageDelay: pageDelay}, Encoder: pageEncoder{page: page},
-				})
-				t.Cleanup(executor.Close)
-				defer synctest.Wait()
-				task, _, _ := newTestTask(track, 1)
-				return executor.Execute(t.Context(), task)
+				return executePageTask(t, slowPageStore{objects: objects, pageDelay: pageDelay}, track, page)
 			}
 			require.NoError(t, executeTask(segment.TrackManifest, "page", testCase.pageDelay), name)
 			require.ErrorIs(t, executeTask(segment.Track720p, testCase.rebuiltPage, 0), testCase.expectedErr, name)
