@@ -19,6 +19,9 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
+// The shared compressor creates a channel at its first use, which must not belong to a bubble of synctest.
+var _, _ = bundle.Pack([][]byte{[]byte("page")})
+
 // slowPageStore commits index pages after pageDelay, and other objects at once.
 type slowPageStore struct {
 	baseStore
