@@ -73,3 +73,9 @@ A rerun needs `playhead up --restart=false`, a POST of the IDs `synthetic-0` to 
 | 100,000 titles, 2 workers on 2 cores, the rest on 2 | 239 s. The running gateway used 0.6 ms of CPU for each title, and 300 MB. 3 million titles in 35 hours are 24 a second |
 | `index .` of 3 million titles, one gateway, 8 workers of 100 slots on 2 cores, `--fake-cost 100s` | Listed in 25 s, with 326 MB in the gateway and 28 MB on a store node. Every connected slot was busy in each of 14 samples |
 | 100,000 titles, 8 workers with a core each, `scatter` at load 0.66. Three workers, both schedulers, both gateways and all store nodes are killed in turn, for 8 s each | Each title once, and none of 1,358 waits late (at most 2.07 s). But the job had no result until the viewers left, and then took 72 s |
+| The same with 11 viewers who never seek, at load 0.69, and kills for 6 s | Each title once, and none of 1,980 waits late. The first result came after 2 minutes, once the viewers had their look-ahead, and 18,000 before they left |
+| `scatter` at load 0.69 (peak 0.79) for 240 s, with the same kills, after jobs got a share of 2% | Each title once, and none of 1,085 waits late (p99 1.50 s, at most 2.07 s). 17,400 results came while the viewers played, and the rest within 53 s |
+
+Wrong guess: that 70% load leaves 30% of the slots idle. Viewers who seek every minute discard half of their 60 s of look-ahead, and that work fills every slot
+well below that load. A job that takes only idle slots then starves, whereas `warm` had been part of the background share. Jobs now have a share of their own.
+It keeps them alive, but a large index still needs hours with few encoded plays. Ranking jobs ahead of distant look-ahead was not tried.
