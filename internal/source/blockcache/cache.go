@@ -105,6 +105,14 @@ func New(maxBytes, readAheadBytes int64) *Cache {
 	return cache
 }
 
+type privateCacheKey struct{}
+
+// WithPrivateCache returns a context whose reads use a new cache of maxBytes, so that they evict no blocks of other readers.
+// It holds the read-ahead of four readers.
+func WithPrivateCache(ctx context.Context, maxBytes int64) context.Context {
+	return context.WithValue(ctx, privateCacheKey{}, New(maxBytes, maxBytes/5))
+}
+
 // GetUsedBytes returns the size of the cached blocks.
 func (c *Cache) GetUsedBytes() int64 {
 	c.mutex.Lock()
@@ -124,6 +132,8 @@ type contentView struct {
 func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, buffer []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("read offset %d is negative", offset)
+	} else if private, isPrivate := ctx.Value(privateCacheKey{}).(*Cache); isPrivate {
+		c = private
 	}
 	view, count := contentView{c, contentID, content, time.Now()}, 0
 	for position := offset; position < content.Size(); position = offset + int64(count) {

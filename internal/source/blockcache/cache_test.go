@@ -69,6 +69,16 @@ func TestReadAheadStaysWithinTheLimitOfTheContext(t *testing.T) {
 	})
 }
 
+func TestPrivateCacheLoadsEachByteOnceAndLeavesTheSharedCacheEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newRemoteFile()
+		_, err := io.Copy(io.Discard, source.NewReader(WithPrivateCache(t.Context(), 8<<20), file))
+		require.NoError(t, err)
+		require.Equal(t, file.Size(), file.loadedBytes.Load())
+		require.Zero(t, file.cache.GetUsedBytes())
+	})
+}
+
 func TestPlanLoadsOnlyItsRangesInOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file, plan := newRemoteFile(), source.ReadPlan{{Start: 3 << 20, End: 6 << 20}, {Start: 7 << 20, End: 7<<20 + 100}}
