@@ -31,7 +31,8 @@ passed one segment late, on the wrong worker. Linear play of 200 s then read 36 
 - Wrong guess: that a cluster at 70% load has idle slots. The look-ahead of seeking viewers fills them all, and an index job got no result in 290 s at a load of 0.66.
   Jobs now have a share of 2% of their own. In that of background work, one pass of minutes would have stopped all other turns for as long as it took to repay. Ranking jobs ahead of
   far look-ahead would give them more, but passes cannot be cut short, so it needs a cap on their slots. That was not tried.
-  The share never precedes must work: at a load of 0.85 on 3 workers, with burst overload, a job still stood still.
+  At first only a scheduler with look-ahead work of its own claimed the share. With two viewers, the titles of the other scheduler then filled the job's window, and it stopped at 77 results.
+  Now it advances by about 14 titles a second there, on 3 workers at a load of 0.51, with no late wait.
 - Remuxes take no slot, so they cannot preempt a pass. It sleeps three quarters of the time while one runs. The worker's CPU time also stopped measuring remuxes, so during a pass their earlier cost is used.
 
 ## Damaged titles and quarantine

@@ -85,7 +85,7 @@ func (q *workQueue) answerRequests(requester *worker, count int) {
 		switch {
 		case q.leases.claimRetry(requester):
 		case slack > shareQueueSlack && q.isShareDue() && q.claimBackground(requester, shareClaimSlack):
-		case head != nil && head.viewer.findTier(head.index) != demand.Must && q.claimJobShare(requester):
+		case (head == nil || head.viewer.findTier(head.index) != demand.Must) && q.claimJobShare(requester):
 		case head != nil && q.pool.selectCursorTarget(requester, head) != requester && q.pushCursor(requester, head, slack):
 		case head != nil:
 			q.leases.sendClaim(requester, head, q.planner.planClaim(requester, head, q.computeClaimSlack(head, slack)))
@@ -103,7 +103,7 @@ func (q *workQueue) computeQueueSlack() time.Duration {
 	switch {
 	case q.isShareDue():
 		return min(slack, shareQueueSlack)
-	case slack != claim.IdleSlack && q.isJobShareDue():
+	case q.isJobShareDue():
 		return min(slack, 0)
 	case q.canClaimBackground() || q.canClaimJob():
 		return min(slack, claim.BackgroundSlack)

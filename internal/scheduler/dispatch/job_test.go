@@ -158,3 +158,11 @@ func TestAJobGetsItsShareWhileLookAheadWorkTakesEverySlot(t *testing.T) {
 	})
 	require.InDelta(t, 0.022, float64(len(passes))*passTime.Seconds()/(slotCount*duration.Seconds()), 0.003)
 }
+
+func TestASchedulerWithoutViewersClaimsTheShareOfItsJobs(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background))
+	require.Empty(t, h.advanceTime(time.Second, func() []claim.Claim { return h.reportSlots(1, time.Minute) }))
+	pass := requireClaims(t, "a:0", h.requestClaims(1))[0]
+	require.False(t, claim.CanPreempt(time.Minute, time.Second, pass.Slack), "look-ahead work must not preempt it")
+}
