@@ -114,7 +114,7 @@ func TestCutWithinAnIntraRefreshHoldsItsFirstCompleteFrame(t *testing.T) {
 		extension        string
 		seconds          float64
 		hasCorruptFrames bool
-	}{{"mp4", 7.7, true}, {"mkv", 7.7, true}, {"flv", 7.7, true}, {"mkv", 3.3, false}} {
+	}{{"mp4", 7.7, true}, {"mkv", 7.7, true}, {"flv", 7.7, true}, {"avi", 7.7, true}, {"mkv", 3.3, false}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			data := generateFile(t, test.extension, "-ss %v -i %s -t 6 -c copy", test.seconds, path)
@@ -126,4 +126,11 @@ func TestCutWithinAnIntraRefreshHoldsItsFirstCompleteFrame(t *testing.T) {
 			require.Equal(t, fmt.Sprint(listNumbers(first, first+len(numbers))), fmt.Sprint(numbers))
 		})
 	}
+}
+
+func TestReorderedAVICutWithinAnIntraRefreshKeepsItsLastFrame(t *testing.T) {
+	t.Parallel()
+	whole := probeRefreshedBars(t, "mp4", "null", "-threads 1 -preset veryfast -bf 2 -g 48").file.data
+	title := probeTitle(t, generateFile(t, "avi", "-ss 13.3 -i %s -c copy", writeTemporaryFile(t, "whole.mp4", whole)))
+	require.Contains(t, title.decodeBars(t, title.Manifest.SegmentCount()-1), 499)
 }

@@ -69,7 +69,10 @@ func lacksDecodeTimes(head *report) bool {
 // lacksIntraFrame reports whether skipped frames can have kept ffprobe from finding the size of any video, although H.264
 // has packets. The keyframes of a recording with periodic intra refresh are P-frames.
 func lacksIntraFrame(head *report) bool {
-	hasSize := func(stream streamReport) bool { return stream.Type == "video" && stream.Width > 0 }
+	hasSize := func(stream streamReport) bool {
+		// The times of AVI also need the reorder depth, which ffprobe guesses if it has decoded no frame.
+		return stream.Type == "video" && stream.Width > 0 && (head.Format.Name != "avi" || stream.PixelFormat != "")
+	}
 	return !slices.ContainsFunc(head.Streams, hasSize) && slices.ContainsFunc(head.Streams, func(stream streamReport) bool {
 		stream.setEntries(head.Entries)
 		return stream.Codec == "h264" && len(stream.packets) > 0
