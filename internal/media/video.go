@@ -49,7 +49,7 @@ type Video struct {
 	MayBeInterlaced bool
 	// FieldOrder is "tff" or "bff" if the container marks the video as interlaced, but the frames do not.
 	FieldOrder string `json:",omitempty"`
-	// HasFieldPackets means that the first packets of MP4 or Matroska hold one field each. It only takes part in the comparison of outputs.
+	// HasFieldPackets means that the first packets of MP4 or Matroska hold one field each. Only CompareOutput reads it.
 	HasFieldPackets bool `json:",omitempty"`
 	// HasUnorderedTimestamps means that the container stamps reordered frames in decoding order.
 	HasUnorderedTimestamps bool `json:",omitempty"`

@@ -330,7 +330,8 @@ func TestMXFShowsItsDisplayRectangle(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			title := probeTitle(t, generateFile(t, "mxf", "-f lavfi -i color=s=%dx%d:r=%s:d=0.2,format=yuv422p,"+
-				"pad=iw:ih+%d:0:%[4]d:white -c:v mpeg2video -g 1 %s", test.width, test.height, test.rate, test.blankingLineCount, test.options))
+				"pad=iw:ih+%d:0:%[4]d:white -c:v mpeg2video -g 1 %s",
+				test.width, test.height, test.rate, test.blankingLineCount, test.options))
 			require.Equal(t, []int{test.expectedWidth, 360}, []int{title.Manifest.Tracks[0].Width, title.Manifest.Tracks[0].Height})
 			pixels := runFFmpeg(t, title.encodeWithInit(t, segment.Track360p, 0), "-i - -pix_fmt gray -f rawvideo -")
 			require.Less(t, slices.Max(pixels), byte(64), "the brightest pixel")

@@ -16,7 +16,8 @@ func (p *titleProbe) checkVideoFrames(ctx context.Context) error {
 	if description.Video == nil {
 		return nil
 	}
-	description.Warnings = append(description.Warnings, listTimingWarnings(description, p.facts != nil && p.facts.Survey.HasUntimedFrames())...)
+	hasUntimedFrames := p.facts != nil && p.facts.Survey.HasUntimedFrames()
+	description.Warnings = append(description.Warnings, listTimingWarnings(description, hasUntimedFrames)...)
 	return probe.Scanner{Runner: p.runner, Source: p.source, Description: description}.FindIntactStart(ctx)
 }
 

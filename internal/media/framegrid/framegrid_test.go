@@ -85,3 +85,10 @@ func TestBurstAt40FPSIsNoFastPassage(t *testing.T) {
 	Fit(video, 0, false)
 	require.EqualValues(t, maxBurstDelay, video.MaxDelayFrameCount)
 }
+
+func TestFrameThatIsDueAfterTheLastOneIsDropped(t *testing.T) {
+	video := &media.Video{FrameRate: segment.FrameRate{Frames: 25, Seconds: 1}, SourceFrameDuration: 40 * time.Millisecond}
+	times := []time.Duration{0, 40 * time.Millisecond, 105 * time.Millisecond}
+	require.False(t, ShowsAllFrames(video, times, 3))
+	require.True(t, ShowsAllFrames(video, times, 4))
+}

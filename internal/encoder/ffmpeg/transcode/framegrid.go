@@ -53,7 +53,8 @@ func (r *videoRun) newDropMonitor(in input.Input, timeRange media.TimeRange) *dr
 	monitor := &dropMonitor{
 		video: r.video, offset: in.TimestampOffset - r.Origin, ignoresRepeats: in.MayLosePackets,
 		start: timeRange.Start - r.Origin - ComputeFrameTime(r.video.FrameRate, 1), readsLog: isEnabled && in.FrameTimes == nil,
-		end: r.video.End - r.Origin - media.TimestampPrecision, frameCount: r.computeFirstFrame(r.Manifest.GetTimeline(r.getTrackInfo()).CountSegments()),
+		end:        r.video.End - r.Origin - media.TimestampPrecision,
+		frameCount: r.computeFirstFrame(r.Manifest.GetTimeline(r.getTrackInfo()).CountSegments()),
 	}
 	for _, instant := range in.FrameTimes {
 		if isEnabled {
