@@ -115,16 +115,16 @@ func scanEnds(
 			times := lastTimes[index]
 			lastTimes[index] = append(times[max(len(times)-media.RecoveryPacketCount, 0):], time.Duration(timestamp))
 		}
-		if markSparseEnd(video, lastTimes); video != nil {
-			video.LastPacketTimes = lastTimes[video.Index]
-		}
+		describeLastPackets(video, lastTimes)
 		return lines.Err()
 	})
 }
 
-// markSparseEnd sets HasSparseEnd of video, which can be nil, from the timestamps of the last packets by stream index.
-func markSparseEnd(video *media.Video, lastTimes map[int][]time.Duration) {
-	if video == nil || video.Codec != "h264" || video.ReorderDepth == 0 {
+// describeLastPackets sets LastPacketTimes and HasSparseEnd of video, which can be nil, from lastTimes by stream index.
+func describeLastPackets(video *media.Video, lastTimes map[int][]time.Duration) {
+	if video == nil {
+		return
+	} else if video.LastPacketTimes = lastTimes[video.Index]; video.Codec != "h264" || video.ReorderDepth == 0 {
 		return
 	}
 	const minCount = media.RecoveryPacketCount / 2

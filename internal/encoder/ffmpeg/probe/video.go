@@ -48,6 +48,13 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 	video.HasFieldPackets = video.StartsFast && video.MayBeInterlaced && video.Codec == "h264" &&
 		(format == media.FormatMP4 || format == media.FormatMatroska)
 	video.MayExceedFrameRate = mayExceedFrameRate(report, video, format)
+	describeDecoderDelay(report, format, video)
+	describeOrientation(report, video)
+	return video
+}
+
+// describeDecoderDelay sets DecoderDelay and FlushedFrameDuration if the container stores no PTS.
+func describeDecoderDelay(report *streamReport, format string, video *media.Video) {
 	if format == "avi" || format == media.FormatMPEGVideo ||
 		format == formatASF && report.packets[0].PTS == nil && video.Codec == "h264" {
 		video.UseDecodeTimes()
@@ -66,8 +73,6 @@ func describeVideo(report *streamReport, format string, duration time.Duration) 
 		video.UseDecodeTimes()
 		adoptSlideDelay(report, video, 0)
 	}
-	describeOrientation(report, video)
-	return video
 }
 
 // computeMinSlideDelay returns a delay that video exceeds only if its first frames last much longer than the nominal duration.
