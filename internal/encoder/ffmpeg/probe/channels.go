@@ -24,7 +24,7 @@ var (
 
 	// planarLayout matches the standard layouts without height channels.
 	planarLayout = regexp.MustCompile(`^(stereo|downmix|quad|hexagonal|octagonal|\d\.\d)(\(.*\))?$`)
-	// masterCodec matches the codecs of editing and preservation formats, which derive a surround layout from the number of channels.
+	// masterCodec matches the codecs of editing and preservation formats, which derive a surround layout from the channel count.
 	masterCodec = regexp.MustCompile(`^(pcm_[sfu]\d|flac$|alac$|wavpack$|tta$)`)
 	channelList = regexp.MustCompile(`^\d+ channels \((.+)\)$`)
 )
