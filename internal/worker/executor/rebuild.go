@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
@@ -27,6 +28,9 @@ func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Jo
 			err = loadErr
 		}
 	}
+	if isRecord && errors.Is(err, segment.ErrSuperseded) { // An index page is lost.
+		rebuilt, err = e.rebuildFromNewProbe(ctx, job, isStored)
+	}
 	if rebuilt != nil || err != nil {
 		return rebuilt, err
 	} else if _, err := e.config.Store.Get(ctx, task.Title.Key(segment.TrackSuperseded, 0)); err == nil {
@@ -36,6 +40,19 @@ func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Jo
 	return nil, problem.Errorf(problem.SourceUnavailable,
 		"segment %d of track %s differs from its committed digest: the worker's copy of the source has changed",
 		task.Segments.Start, task.Track)
+}
+
+// rebuildFromNewProbe needs no stored index page. It fails with segment.ErrSuperseded if it yields other bytes.
+func (e *Executor) rebuildFromNewProbe(ctx context.Context, job encoder.Job, isStored func([]byte) bool) (rebuilt []byte, _ error) {
+	probe, err := e.adoptSettings(job.Manifest).Probe(ctx, job.Title, job.File)
+	if err == nil && probe.Manifest.HasSegments(job.Track, job.Segments) {
+		job.Manifest, job.LoadIndexPage = probe.Manifest, probe.LoadIndexPage
+		rebuilt, err = e.rebuildFromManifest(ctx, job, isStored)
+	}
+	if rebuilt == nil && err == nil {
+		err = fmt.Errorf("%w: an index page is missing, and a new probe yields other bytes", segment.ErrSuperseded)
+	}
+	return rebuilt, err
 }
 
 // rebuildFromManifest is encoder.Rebuilder.RebuildSegment for any encoder.

@@ -25,11 +25,7 @@ func (e *Executor) reprobeTitle(
 	if err != nil {
 		return encoder.Probe{}, err
 	}
-	prober := e.config.Encoder
-	if reprober, isReprober := prober.(encoder.Reprober); isReprober && !stored.IsObsolete() {
-		prober = reprober.AdoptSettings(stored)
-	}
-	probe, err := e.probeWithOrigin(ctx, task, name, prober, probeFile)
+	probe, err := e.probeWithOrigin(ctx, task, name, e.adoptSettings(stored), probeFile)
 	if err != nil {
 		return probe, err
 	} else if stored.IsObsolete() {
@@ -50,6 +46,14 @@ func (e *Executor) reprobeTitle(
 		probe.Manifest.Origin.SidecarRevision = segment.UnknownSidecarRevision
 	}
 	return probe, nil
+}
+
+// adoptSettings returns the encoder whose probe can repeat stored.
+func (e *Executor) adoptSettings(stored *segment.Manifest) encoder.Encoder {
+	if reprober, isReprober := e.config.Encoder.(encoder.Reprober); isReprober && !stored.IsObsolete() {
+		return reprober.AdoptSettings(stored)
+	}
+	return e.config.Encoder
 }
 
 func (e *Executor) compareOutput(ctx context.Context, task Task, stored *segment.Manifest, probe *encoder.Probe) error {

@@ -118,7 +118,7 @@ func TestJobUsesTheManifestOfTheIndexPass(t *testing.T) {
 }
 
 // pageRebuilder rebuilds each segment as the first index page.
-type pageRebuilder struct{ pageEncoder }
+type pageRebuilder struct{ editedProber }
 
 func (pageRebuilder) RebuildSegment(ctx context.Context, job encoder.Job, isStored func([]byte) bool) ([]byte, error) {
 	page, err := job.LoadIndexPage(ctx, 0)
@@ -180,4 +180,26 @@ func TestIndexPassSupersedesAnObsoleteVersionOnlyIfItsSourcePlays(t *testing.T) 
 	indexer.editResult = nil
 	require.Equal(t, problem.VersionGone, problem.GetCode(store.newWorker(t, indexer)(segment.TrackIndexRecord)))
 	require.Empty(t, store.readIndexRecord(t, segment.NewTitleRef(testTitle.ID, fake.Revision, testProfile, 1)).Damage)
+}
+
+// The pages of today's probes differ from those of earlier releases, so a lost one cannot be rebuilt.
+func TestRebuildUsesANewProbeIfAnIndexPageIsLost(t *testing.T) {
+	store, manifest := newRestorableStore(), describeTestTitle(t)
+	manifest.Original.Tracks, manifest.PagesHash = []segment.TrackInfo{{Track: segment.TrackOriginal}}, 1
+	store.storeManifest(t, manifest, 0, 3)
+	store.objects.Delete(manifest.GetIndexPageKey(testTitle.TitleVersion, 0))
+	store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), segment.EncodeDigestRecord(segment.ComputeDigest([]byte("new page"))))
+	executor := New(Config{
+		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store,
+		Encoder: pageRebuilder{editedProber{pageEncoder{page: "new page"}, func(probe *encoder.Probe) error {
+			probe.Manifest.Original = manifest.Original
+			return nil
+		}}},
+	})
+	defer executor.Close()
+	response, err := executor.Remux(t.Context(),
+		&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)}, nil)
+	require.NoError(t, err)
+	require.Equal(t, "new page", string(response.GetData()))
+	require.Empty(t, store.getText(t, segment.TrackSuperseded))
 }
