@@ -13,11 +13,12 @@ import (
 
 // startClusterWithMissingChunk serves film.playhead, 60 s of MPEG-TS that lack a chunk which ends at about 33 s.
 // It returns the URL of the gateway, and a function that requests a video segment.
-func startClusterWithMissingChunk(t *testing.T) (gatewayURL string, fetchSegment func(index int) error) {
+func startClusterWithMissingChunk(t *testing.T, otherInputs ...string) (gatewayURL string, fetchSegment func(index int) error) {
 	archive := sampleArchive{directory: t.TempDir(), identityFile: filepath.Join(t.TempDir(), "source.key")}
 	film := filepath.Join(t.TempDir(), "film.ts")
-	runProgram(t, "ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=size=160x90:rate=25:duration=60,noise=alls=60:allf=t",
-		"-c:v", "libx264", "-preset", "ultrafast", "-g", "50", "-b:v", "700k", film)
+	runProgram(t, "ffmpeg", append(otherInputs, "-v", "error", "-f", "lavfi",
+		"-i", "testsrc2=size=160x90:rate=25:duration=60,noise=alls=60:allf=t",
+		"-c:v", "libx264", "-preset", "ultrafast", "-g", "50", "-b:v", "700k", film)...)
 	runProgram(t, playheadPath, "keygen", archive.identityFile)
 	runProgram(t, playheadPath, "seal", "--identity", archive.identityFile, "--chunk-size", "1MiB",
 		film, archive.getPath("film.playhead"))
@@ -41,6 +42,13 @@ func TestIndexedTransportStreamPlaysPastAMissingChunk(t *testing.T) {
 	require.Contains(t, runFailingProgram(t, "index", "--gateway", gatewayURL, "film.playhead"), "1 damaged")
 	require.NoError(t, fetchSegment(27))
 	requireProblemCode(t, "source_damaged", fetchSegment(14))
+}
+
+func TestTransportStreamWithLateAudioPlaysPastAMissingChunk(t *testing.T) {
+	t.Parallel()
+	gatewayURL, fetchSegment := startClusterWithMissingChunk(t, "-itsoffset", "50", "-f", "lavfi", "-i", "sine=d=5")
+	require.Contains(t, runFailingProgram(t, "index", "--gateway", gatewayURL, "film.playhead"), "1 damaged")
+	knownbug.Expect(t, fetchSegment(27))
 }
 
 func TestUnindexedTransportStreamPlaysPastAMissingChunk(t *testing.T) {

@@ -11,6 +11,9 @@ on four cores of a loaded machine. It compared the decoded frames of each segmen
 | A long Matroska subtitle was missing once a later one had started, if the cue points had no durations (`mkvmerge --engage no_cue_duration`), also if indexed | The job read only the latest earlier block | Such cue points count as none, so the track gets a scan. Reading each earlier block would cost every job a request for each subtitle |
 | One flipped bit of an index bundle in the cold tier made its segments answer 503 | Only a page that was never stored was rebuilt | A probe supplies pages that match the manifest's digests. A new version would have discarded the title's segments |
 
+Open, without an attempt at a fix: MPEG-TS whose audio stream starts after a missing chunk refuses all later segments, although it is indexed.
+The probe falls back to the readable prefix, probably because ffprobe needs that stream's first packet. Without that stream, the title plays on.
+
 ## Held
 
 404 MB of MP4 at 5 Mbit/s as GCM chunks of 1, 16 and 64 MiB, with `--original-digest-only`. Manifests with ETags and portable ones gave the same figures.
@@ -45,3 +48,4 @@ By their code, the first two can still be missed. That the segment keys open no 
 
 `TestTitleDataOfAnotherReleaseIsProbedAgain` covered a path that no stored data reaches: all four releases wrote format 2.
 `TestTitleDataOfAnUnknownFormatYieldsNoSegment` now requires a refusal.
+`TestInheritedSetsThatStillParse` had shrunk to one batch of keyframe heads, and spans two again.

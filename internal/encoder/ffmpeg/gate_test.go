@@ -89,7 +89,7 @@ func TestSeekPastAnUnreadKeyframeWithOtherSetsHasRightFrames(t *testing.T) {
 
 func TestInheritedSetsThatStillParse(t *testing.T) {
 	t.Parallel()
-	const start, end = 7, 10
+	const start, end = 255, 259 // A scan reads 256 heads at a time.
 	for name, splice := range map[string]*mediatest.Splice{
 		"cavlc_quantizer.mp4": {Codec: "h264", Parameters: "cabac=0", OtherParameters: "crf=35"},
 		"scaling_matrix.mkv":  {Codec: "h264", OtherParameters: "cqm=jvt"},
@@ -98,7 +98,7 @@ func TestInheritedSetsThatStillParse(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			splice.GOPCount, splice.Start, splice.End, splice.FillerBytes = 13, start, end, overBudgetBytes
+			splice.GOPCount, splice.Start, splice.End, splice.FillerBytes = end+3, start, end, overBudgetBytes
 			title := probeTitle(t, splice.Generate(t, name))
 			for _, index := range []int{end - 1, end + 1, end, start + 1, start, 2} {
 				require.True(t, splice.MatchesGOP(t, index, title.playSegment(t, segment.Track360p, index)), "segment %d", index)
@@ -128,7 +128,8 @@ func TestInheritedSetsWithShortNALLengths(t *testing.T) {
 		splice := newSplice(name, 0, 0)
 		content := splice.Generate(t, name)
 		shortenNALLengths(t, content)
-		for _, content := range [][]byte{content, slices.Concat(content, []byte("\x00\x00\x00\x00free"), make([]byte, overBudgetBytes))} {
+		padded := slices.Concat(content, []byte("\x00\x00\x00\x00free"), make([]byte, overBudgetBytes))
+		for _, content := range [][]byte{content, padded} {
 			title := probeTitle(t, content)
 			for _, index := range []int{18, 10, 3} {
 				require.True(t, splice.MatchesGOP(t, index, title.playSegment(t, segment.Track360p, index)),

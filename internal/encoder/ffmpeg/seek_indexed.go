@@ -96,7 +96,9 @@ func (r *titleReader) inspectKeyframes(
 }
 
 // readUnits returns the packet of sample with lengths of h264.LengthSize.
-func readUnits(content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, sample container.Sample) ([]byte, error) {
+func readUnits(
+	content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, sample container.Sample,
+) ([]byte, error) {
 	payload, err := excerpt.ReadPayload(content, sample)
 	return h264.ConvertLengths(payload, stream.LengthSize, h264.LengthSize), err
 }
@@ -127,7 +129,9 @@ func (r *titleReader) inspectFirstKeyframe(payload []byte, offset int64, instant
 }
 
 // fitsSets is false if the first packets of H.264 do not parse with units. The decoder does not report every such mismatch.
-func (r *titleReader) fitsSets(content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, units [][]byte) bool {
+func (r *titleReader) fitsSets(
+	content *container.Reader, excerpt *container.Excerpt, stream *inheritance.Stream, units [][]byte,
+) bool {
 	sets, samples := h264.NewParameterSets(units), excerpt.Samples[:min(len(excerpt.Samples), parsedPacketCount)]
 	return r.Data.Description.Video.Codec != "h264" || !slices.ContainsFunc(samples, func(sample container.Sample) bool {
 		payload, err := readUnits(content, excerpt, stream, sample)

@@ -45,7 +45,8 @@ func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pa
 		stream.Codec = subtitles.CodecText
 	}
 	page := m.encodeCues(entry.getInteger(idTrackNumber))
-	if slices.ContainsFunc(slices.Collect(container.DecodeSamples(page)), func(cue container.Sample) bool { return cue.Duration > 0 }) {
+	cues := slices.Collect(container.DecodeSamples(page))
+	if slices.ContainsFunc(cues, func(cue container.Sample) bool { return cue.Duration > 0 }) {
 		track.CuePage = new(pages.AddPages(page))
 	}
 	const blockScope = 1
@@ -183,7 +184,8 @@ func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
 // addUnindexedBlocks reads up to container.SearchBytes in each direction from the cluster at offset.
 // It reports whether it has reached the first cluster.
 func (s *subtitleSearch) addUnindexedBlocks(offset int64) (isComplete bool, _ error) {
-	err := s.addBlocksUntil(offset, s.end, func(sample container.Sample) bool { return sample.Offset-offset < container.SearchBytes })
+	isNear := func(sample container.Sample) bool { return sample.Offset-offset < container.SearchBytes }
+	err := s.addBlocksUntil(offset, s.end, isNear)
 	high := offset
 	for err == nil && high > s.index.FirstCluster && offset-high < container.SearchBytes {
 		var cluster container.Sample
