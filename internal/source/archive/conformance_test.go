@@ -24,7 +24,7 @@ var conformanceTests = map[string]func(*testing.T, *fixture){
 	"ChangeAfterAuthentication": testChangeAfterAuthentication, "SharedManifest": testSharedManifest,
 	"SidecarRevision": testSidecarRevision, "IsEncrypted": testIsEncrypted, "UncachedCiphertext": testUncachedCiphertext,
 	"ConditionalReplacement": testConditionalReplacement, "Pass": testPass, "PassOverDamage": testPassOverDamage,
-	"StoredDigests": testStoredDigests,
+	"StoredDigests": testStoredDigests, "IntactBlocksBesideDamage": testIntactBlocksBesideDamage,
 }
 
 func TestDirectoryConformance(t *testing.T) {

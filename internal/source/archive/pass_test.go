@@ -13,6 +13,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/source/sequential"
 )
@@ -120,6 +121,31 @@ func testPassOverDamage(t *testing.T, f *fixture) {
 	store.saveErr = errors.New("the store is full")
 	err = f.runPass(ctx, "film.playhead")
 	require.ErrorIs(t, err, store.saveErr)
+}
+
+// A version ends once a failed read of its probe succeeds, so no failure may depend on the size of a load.
+func testIntactBlocksBesideDamage(t *testing.T, f *fixture) {
+	const intactBytes = 2 * blockcache.BlockBytes
+	plaintext := generateBytes(6, 6*blockcache.BlockBytes)
+	f.writeTitle("single.age", plaintext)
+	require.NoError(t, f.writer.WriteChunkedTitle(t.Context(), f.statReplaced("film.playhead"), bytes.NewReader(plaintext), 4<<20))
+	for name, object := range map[string]string{"single.age": "single.age", "film.playhead": f.listChunkNames("film.playhead")[0]} {
+		f.writeObject(object, flipBit(f.readObject(object), intactBytes+10_000))
+		passContext, pass := sequential.Start(t.Context())
+		defer pass.Close()
+		for _, ctx := range []context.Context{passContext, source.PreferFewRequests(t.Context())} {
+			opened, err := f.openTitle(name)
+			require.NoError(t, err)
+			data := make([]byte, intactBytes)
+			for _, offset := range []int{0, intactBytes + blockcache.BlockBytes} {
+				_, err = opened.ReadAt(ctx, data, int64(offset))
+				require.NoError(t, err, name)
+				require.True(t, bytes.Equal(plaintext[offset:][:intactBytes], data), name)
+			}
+			_, err = opened.ReadAt(ctx, data, 1)
+			requireProblem(t, err, problem.SourceDamaged, "damaged")
+		}
+	}
 }
 
 func testStoredDigests(t *testing.T, f *fixture) {

@@ -139,6 +139,9 @@ func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, b
 	for position := offset; position < content.Size(); position = offset + int64(count) {
 		loading := view.startLoads(ctx, source.Range{Start: position, End: offset + int64(len(buffer))})
 		copied, err := loading.copyAndRelease(ctx, buffer[count:], position)
+		if source.IsBlockDamage(err) && loading.Length() > BlockBytes {
+			copied, err = readBlock(ctx, content, buffer[count:], position)
+		}
 		if count += copied; count == len(buffer) || err != nil {
 			return count, err
 		}

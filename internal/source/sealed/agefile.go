@@ -124,8 +124,8 @@ func (f *AgeFile) LocateExtent(int64) source.Range {
 func (f *AgeFile) LoadBlocks(ctx context.Context, block source.Range) ([]byte, error) {
 	plaintext, err := f.chunk.readAgeUnits(ctx, f.store, f.object, block)
 	if errors.Is(err, ErrAuthentication) {
-		return nil, problem.Errorf(problem.SourceDamaged,
-			"%q has a damaged chunk in plaintext bytes %d to %d: %w", f.object.Name, block.Start, block.End, err)
+		return nil, source.MarkBlockDamage(problem.Errorf(problem.SourceDamaged,
+			"%q has a damaged chunk in plaintext bytes %d to %d: %w", f.object.Name, block.Start, block.End, err))
 	}
 	return plaintext, err
 }

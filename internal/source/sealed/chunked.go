@@ -76,10 +76,14 @@ func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (pla
 	} else {
 		plaintext, err = chunk.readAgeUnits(ctx, t.store, chunk.getObject(), withinChunk)
 	}
-	if err != nil {
-		return nil, t.explainFailure(ctx, index, err)
+	if err == nil {
+		return plaintext, nil
 	}
-	return plaintext, nil
+	err = t.explainFailure(ctx, index, err)
+	if chunk.Cipher == CipherAge && problem.GetCode(err) == problem.SourceDamaged && !errors.Is(err, errMissingChunk) {
+		err = source.MarkBlockDamage(err)
+	}
+	return nil, err
 }
 
 func (t *ChunkedTitle) locateChunk(offset int64) (index int, extent source.Range) {
@@ -91,24 +95,29 @@ func (t *ChunkedTitle) getObjectName(index int) string {
 	return resolveChunkName(t.manifestObject.Name, t.chunks[index].Name)
 }
 
+var errMissingChunk = errors.New("is missing")
+
 // explainFailure returns the error for a read of chunk index that failed with cause.
 func (t *ChunkedTitle) explainFailure(ctx context.Context, index int, cause error) error {
 	if err := CheckTitleRevision(ctx, t.store, t.manifestObject); err != nil {
 		return err
 	}
 	defect, err := t.findDefect(ctx, index, cause)
-	if err != nil {
+	if errors.Is(err, errMissingChunk) {
+		return problem.Errorf(problem.SourceDamaged, "chunk %d (%q) %w", index, t.getObjectName(index), err)
+	} else if err != nil {
 		return err
 	}
 	return problem.Errorf(problem.SourceDamaged, "chunk %d (%q) %s", index, t.getObjectName(index), defect)
 }
 
-// findDefect describes how the stored chunk index differs from the manifest. It returns cause if it finds no difference.
+// findDefect describes how the stored chunk index differs from the manifest. It fails with errMissingChunk, or
+// with cause if it finds no difference.
 func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (string, error) {
 	store, expected := t.store, t.chunks[index]
 	object, err := store.Stat(ctx, t.getObjectName(index))
 	if problem.GetCode(err) == problem.TitleNotFound {
-		return "is missing", nil
+		return "", errMissingChunk
 	} else if err != nil {
 		return "", err
 	}

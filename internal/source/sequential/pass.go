@@ -134,7 +134,7 @@ func (p *Pass) ReadAt(content Content, buffer []byte, offset int64) (count int, 
 		}
 		for _, piece := range p.loaded {
 			if length := min(piece.End-offset, int64(len(buffer)-count)); length > 0 && piece.err != nil {
-				return count, true, piece.err
+				return count, !source.IsBlockDamage(piece.err), piece.err
 			} else if length > 0 {
 				piece.Copy(buffer[count:][:length], offset-piece.Start)
 				count, offset = count+int(length), offset+length
