@@ -210,3 +210,12 @@ func TestFragmentedRecordingEndsWithItsLastFrame(t *testing.T) {
 	source := sparseSource{extension: "mp4", options: x264Options + " -c:a aac" + fragmentOptions, videoGap: interval{20, 297}}
 	require.InDelta(t, sparseSeconds, probeTitle(t, source.generateSource(t)).Manifest.Duration.Seconds(), 2.5)
 }
+
+// All-intra H.264 declares no reorder depth. A decoder that assumes the largest one pairs each frame with the DTS of a later packet,
+// and ffmpeg uses those from the first frame without a PTS on.
+func TestUntimedFrameDelaysNoLaterFrame(t *testing.T) {
+	t.Parallel()
+	data := signal{extension: "ts", options: h264Options + "-g 1 -an"}.generateSource(t)
+	title := probeTitle(t, flipTimestampBit(videoStreamID, 60, ptsByte, higherMask)(t, data))
+	require.Equal(t, listNumbers(0, 150), decodeFrameNumbers(t, title.encodeTrack(t, segment.Track360p, 2))[:150])
+}

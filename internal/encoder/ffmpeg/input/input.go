@@ -48,7 +48,7 @@ func (in Input) BuildProbeCommand(end time.Duration) process.Command {
 	for rest := in.Command.Arguments; len(rest) > 0; rest = rest[1:] {
 		switch rest[0] {
 		case "-noaccurate_seek":
-		case "-seek_timestamp", "-codec_whitelist", "-codec_whitelist:v", "-bsf:v":
+		case "-seek_timestamp", "-bsf:v":
 			rest = rest[1:]
 		case "-ss":
 			start, rest = rest[1], rest[1:]

@@ -148,13 +148,8 @@ func (r *Reader) addDecoderOptions(in input.Input, timeRange media.TimeRange) in
 	}
 	var options []string
 	video := r.Data.Description.Video
-	if in.PacketFormat = container.InferPacketFormat(r.Data.Description); video.HasUnorderedTimestamps {
-		if !video.NeedsInferredDTS {
-			options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
-		}
-	} else if r.freezesAspectRatio && r.Data.Description.IsMPEG() && in.Command.Source != nil && isBroadcastCodec(video.Codec) {
-		// Stream analysis gets no decoder, so it finds no aspect ratio. Strict decoding replaces the reorder depth.
-		options = append(options, "-codec_whitelist", "none", "-codec_whitelist:v", video.Codec, "-strict", "1")
+	if in.PacketFormat = container.InferPacketFormat(r.Data.Description); video.HasUnorderedTimestamps && !video.NeedsInferredDTS {
+		options = append(options, "-fflags", "+nofillin") // An inferred DTS would be wrong.
 	}
 	if video.HasSparseEnd && in.MayStartLate {
 		// This keeps the frames that media.RecoveryPacketCount describes. The filters drop those before the keyframe.
@@ -166,10 +161,6 @@ func (r *Reader) addDecoderOptions(in input.Input, timeRange media.TimeRange) in
 	in.Command.Arguments = append(options, in.Command.Arguments...)
 	in.Command.FeedsExcerpt = in.Command.FeedsExcerpt && options == nil
 	return in
-}
-
-func isBroadcastCodec(codec string) bool {
-	return codec == "mpeg2video" || codec == "h264" || codec == "hevc"
 }
 
 func (r *Reader) buildProgramStreamInput(timeRange media.TimeRange) (input.Input, error) {

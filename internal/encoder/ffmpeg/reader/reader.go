@@ -31,8 +31,6 @@ type Reader struct {
 	Logger     *slog.Logger
 	// Runner is set by AdaptToRunner.
 	Runner *process.Runner
-	// freezesAspectRatio means that ffmpeg gives every frame the pixel aspect ratio that its stream analysis has found.
-	freezesAspectRatio bool
 	// HasAudioDecoderFailed makes TryInputs decode AAC frames to find their channels.
 	HasAudioDecoderFailed bool
 	// flvFile is the file of Source, if that is FLV.
@@ -77,7 +75,7 @@ func Open(ctx context.Context, job encoder.Job, data TitleData, logger *slog.Log
 // AdaptToRunner prepares for the ways in which newer versions of ffmpeg differ.
 func (r *Reader) AdaptToRunner(runner *process.Runner) {
 	r.Runner = runner
-	if r.freezesAspectRatio = runner.IsFFmpeg6OrLater(); r.freezesAspectRatio && r.Data.Description.Format == media.FormatMPEGVideo {
+	if runner.IsFFmpeg6OrLater() && r.Data.Description.Format == media.FormatMPEGVideo {
 		video := r.Data.Description.Video // A seek would restart the timestamps at 0.
 		video.UntimedFrameCount = int((video.End - video.Start) / video.SourceFrameDuration)
 	}

@@ -144,7 +144,9 @@ var anamorphicCodecs = []string{"h264", "hevc", "mpeg1video", "mpeg2video", "mpe
 // followAspectRatio sets format.pixelAspectRatio for ffmpeg 6 and 7, whose filters see only that of the first
 // decoded frame. It fails with a formatChangeError if the frames that the job still has differ in it.
 func (j *Job) followAspectRatio(ctx context.Context, video *media.Video, in input.Input, format *frameFormat) error {
-	if !j.Runner.IgnoresAspectChanges() || !video.FollowsAspectChanges || !slices.Contains(anamorphicCodecs, video.Codec) {
+	// Later versions give every frame the ratio from their stream analysis, which a piped input skips.
+	isFrozen := j.Runner.IgnoresAspectChanges() || j.Runner.IsFFmpeg6OrLater() && in.Command.Source != nil
+	if !isFrozen || !video.FollowsAspectChanges || !slices.Contains(anamorphicCodecs, video.Codec) {
 		return nil
 	}
 	firstFrame, endFrame := j.computeJobFrames()
