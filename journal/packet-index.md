@@ -59,7 +59,7 @@ the same bytes. About 140 random sources ran with ffmpeg 5.1, and 12 with 7.1.
   the decoder, which then output the job's frames in the wrong order. It is fixed.
 - **Concealment follows the start of decoding.** In two sources with flipped bits, the outputs differed: in the damaged HEVC frame itself, and by the 10.7 ms
   of a lost DTS frame, which a job closes up because it is below `minAudioGap`. Two seeks with different starts differ in the same way.
-- **Open, with ffmpeg 7.1 and without the index too:** in interlaced all-intra H.264, a run that passes a removed outlier shows its later frames 15 frames late (seed 10).
+- **Since [fixed](packet-index-test.md), with ffmpeg 7.1 and without the index too:** in interlaced all-intra H.264, a run that passes a removed outlier shows its later frames 15 frames late (seed 10).
 - The piped input at first bypassed the check for keyframes whose parameter sets could lie in a missing chunk. Reading the code found that, not the test.
 
 ## Missing chunks

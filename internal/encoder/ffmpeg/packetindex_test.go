@@ -356,3 +356,16 @@ func TestHEVCSeekOmitsAnEarlierPictureWithoutATimestamp(t *testing.T) {
 	})
 	require.Equal(t, listNumbers(144, 156), probeTitle(t, data).decodeSegment(t, 3))
 }
+
+// A job whose indexed packets do not decode logs a warning and seeks, so a comparison of the output cannot detect it.
+func TestIndexedAudioNeedsNoSecondAttempt(t *testing.T) {
+	t.Parallel()
+	for _, codec := range []string{"aac", "aac -mpegts_flags latm", "ac3", "eac3", "mp2", "libmp3lame", "dca -strict -2"} {
+		t.Run(codec, func(t *testing.T) {
+			t.Parallel()
+			title := newTestTitle(t, generateFile(t, "ts", "-f lavfi -i sine=d=6:r=48000 -c:a %s", codec)).indexSource(t)
+			title.encodeWithInit(t, firstAudioTrack, 1)
+			require.Empty(t, title.warnings.String())
+		})
+	}
+}

@@ -26,8 +26,9 @@ const (
 )
 
 // streamTypes holds the stream_type of codecs in a Blu-ray program, if their decoders need no stream analysis.
+// That excludes LATM, whose stream_type libav does not map to a codec.
 var streamTypes = map[string]byte{
-	"mpeg1video": 0x01, "mpeg2video": 0x02, "mp2": 0x03, "mp3": 0x03, "aac": 0x0F, "aac_latm": 0x11, "h264": 0x1B, "hevc": 0x24,
+	"mpeg1video": 0x01, "mpeg2video": 0x02, "mp2": 0x03, "mp3": 0x03, "aac": 0x0F, "h264": 0x1B, "hevc": 0x24,
 	"pcm_bluray": 0x80, "ac3": 0x81, "dts": 0x82, "eac3": 0x84,
 }
 
