@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
@@ -34,6 +35,7 @@ type memoryStore struct {
 	isRetired map[segment.TitleVersion]bool
 	faults    *rand.Rand
 	readCount int
+	isFull    atomic.Bool
 }
 
 func (s *memoryStore) injectFault() error {
@@ -71,6 +73,8 @@ func (s *memoryStore) Get(ctx context.Context, key segment.Key) (storeclient.Obj
 func (s *memoryStore) Publish(_ context.Context, key segment.Key, data []byte, _ bool) (model.Entry, bool, error) {
 	if err := s.injectFault(); err != nil {
 		return model.Entry{}, false, err
+	} else if s.isFull.Load() {
+		return model.Entry{}, false, problem.Errorf(problem.StoreFull, "no space")
 	}
 	s.mutex.Lock()
 	stored, isRetired := s.objects[key], s.isRetired[key.Title]
@@ -354,4 +358,18 @@ func TestNewJobsRunAfterTheLossOfAllRecordsAndAfterTheirPurge(t *testing.T) {
 			require.ErrorIs(c, err, ErrNotFound)
 		})
 	}
+}
+
+func TestJobIsErasedFromAFullStore(t *testing.T) {
+	runTest(t, newTreeSource("a.mp4"), func(c *cluster) {
+		manager := NewManager(c.config)
+		id := c.createJob(manager, client.JobRequest{Titles: []string{"a.mp4"}})
+		c.store.isFull.Store(true)
+		_, err := manager.CancelJob(c.Context(), id, false)
+		require.ErrorContains(c, err, "erase")
+		_, err = manager.CancelJob(c.Context(), id, true)
+		require.NoError(c, err)
+		_, err = manager.GetJob(c.Context(), id, 0, 1)
+		require.ErrorIs(c, err, ErrNotFound)
+	})
 }

@@ -220,7 +220,9 @@ func (m *Manager) CancelJob(ctx context.Context, id segment.Version, shouldErase
 		} else if err == nil {
 			err = m.registerEnd(ctx, id)
 		}
-		if !errors.Is(err, errConflict) {
+		if problem.GetCode(err) == problem.StoreFull && !shouldErase {
+			return last.Job, fmt.Errorf("%w: erase the job, which needs no space", err)
+		} else if !errors.Is(err, errConflict) {
 			return last.Job, convertStoreError(err)
 		}
 	}
@@ -239,9 +241,13 @@ func (m *Manager) eraseJob(ctx context.Context, id segment.Version) error {
 	if err := m.config.Store.RetireVersion(ctx, newJobRecords(m.config.Store, id).title); err != nil {
 		return err
 	}
-	return m.registry.updateList(ctx, func(jobs []registration) ([]registration, error) {
+	err := m.registry.updateList(ctx, func(jobs []registration) ([]registration, error) {
 		return slices.DeleteFunc(jobs, func(job registration) bool { return job.ID == id }), nil
 	})
+	if problem.GetCode(err) == problem.StoreFull {
+		return nil // The registration holds only the ID, and is removed later.
+	}
+	return err
 }
 
 // isGone reports whether err is that of a job that was never stored, was erased, or was lost with most of the store's disks.
