@@ -31,7 +31,7 @@ cannot include a member of every quorum, or with `--restored`.
 
 A directory is a copy if its marker file's name is not its own birth time, or its inode number where there is none. The marker is renewed at each start and clean
 stop, which catches the `rsync` in place that the first attempt missed. A directory without a marker counts as an original. Otherwise the upgrade itself would end
-epoch 0, so backups of earlier releases need the flag. A client's report of a rollback ends the epoch only if that client knows the store's latest one, so
+epoch 0, so backups of earlier releases need the flag. A client's report of a rollback ends the epoch only if that client [has known](restore-and-upgrade-test.md) the store's latest one, so
 that many clients start one epoch.
 
 ### Entries that the backup had only logged

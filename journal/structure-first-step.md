@@ -29,11 +29,11 @@ and so did the logs of a new worker and of a new store node beside an old one. T
 about five lines a second, because the store client dials anew. It is now per process.
 
 **Wrong guess:** `Manifest.IsProvisional` looked like code for mixed clusters only. But c36299b stored it, and it marks versions that older
-workers may have encoded wrongly. Nothing writes it now, and it is still read.
+workers may have encoded wrongly. It went with the reviews, since such a manifest has an earlier probe revision too.
 
 ## Tests that needed a mixed cluster
 - Deleted: `TestProbeBesideOlderWorkersAwaitsAReviewAfterTheirUpgrade`, `TestAReviewThatAnOlderWorkerRejectsIsNoFault`,
   `TestCommandsApplyWithAnyNumberOfNodesOfAnEarlierRelease` and `TestMajorityOfAnEarlierReleaseServesTheNewestEntries`. The last was the
-  expected failure of a [known issue](bugs/newest-commits-after-quorum-loss.md) whose other two triggers remain, without a test.
+  expected failure of a [known issue](bugs/newest-commits-after-quorum-loss.md) whose other two triggers remain, and [have tests again](restore-and-upgrade-test.md).
 - `TestDuplicateOfAnEarlierReleaseGetsNoRefusal` keeps its other case as `TestPollOfADuplicateGetsARefusal`.
 - No reproduction script is obsolete: each one that starts an earlier release stops it before the upgrade.

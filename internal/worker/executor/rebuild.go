@@ -43,7 +43,8 @@ func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Jo
 }
 
 // rebuildFromNewProbe needs no stored index page. It fails with segment.ErrSuperseded if it yields other bytes.
-func (e *Executor) rebuildFromNewProbe(ctx context.Context, job encoder.Job, isStored func([]byte) bool) (rebuilt []byte, _ error) {
+func (e *Executor) rebuildFromNewProbe(ctx context.Context, job encoder.Job, isStored func([]byte) bool) ([]byte, error) {
+	var rebuilt []byte
 	probe, err := e.adoptSettings(job.Manifest).Probe(ctx, job.Title, job.File)
 	if err == nil && probe.Manifest.HasSegments(job.Track, job.Segments) {
 		job.Manifest, job.LoadIndexPage = probe.Manifest, probe.LoadIndexPage

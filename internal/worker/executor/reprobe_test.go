@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -188,7 +189,8 @@ func TestRebuildUsesANewProbeIfAnIndexPageIsLost(t *testing.T) {
 	manifest.Original.Tracks, manifest.PagesHash = []segment.TrackInfo{{Track: segment.TrackOriginal}}, 1
 	store.storeManifest(t, manifest, 0, 3)
 	store.objects.Delete(manifest.GetIndexPageKey(testTitle.TitleVersion, 0))
-	store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), segment.EncodeDigestRecord(segment.ComputeDigest([]byte("new page"))))
+	record := segment.EncodeDigestRecord(segment.ComputeDigest([]byte("new page")))
+	store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), record)
 	executor := New(Config{
 		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store,
 		Encoder: pageRebuilder{editedProber{pageEncoder{page: "new page"}, func(probe *encoder.Probe) error {
@@ -202,4 +204,17 @@ func TestRebuildUsesANewProbeIfAnIndexPageIsLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "new page", string(response.GetData()))
 	require.Empty(t, store.getText(t, segment.TrackSuperseded))
+}
+
+func TestIntactSegmentIsEncodedAfterAnUpgradeThatLacksAChunk(t *testing.T) {
+	store := newRestorableStore()
+	store.storeManifest(t, describeTestTitle(t), 0, 3)
+	err := store.newWorker(t, editedProber{pageEncoder{page: "new page"}, func(probe *encoder.Probe) error {
+		probe.Manifest.Duration, probe.IsIncomplete = probe.Manifest.Duration/2, true
+		return nil
+	}})(segment.Track720p)
+	if err != nil {
+		require.ErrorIs(t, err, errUnconfirmedOutput)
+	}
+	knownbug.Expect(t, err)
 }

@@ -101,13 +101,14 @@ func (i *injector) restoreBackup(skipped *node) {
 		n.copyCount++
 	}
 	i.restoreCount++
+	// skipped could be the live store of a later membership, which ends the nodes of an undeclared restore.
+	isDeclared := i.backup.members&^(i.members&i.targetMembers) != 0
 	i.checker, i.members, i.targetMembers, i.lostNodes = i.backup.checker, i.backup.members, i.backup.members, 0
 	i.backup = nil
 	if canSkip && i.members.Contains(skipped.id) && i.canDamage(skipped) {
 		skipped.loadImage(abandoned)
-		// Otherwise skipped could be the live store of a later membership, and end the restored nodes.
 		for _, n := range i.nodes {
-			n.isRestoreDeclared = n != skipped
+			n.isRestoreDeclared = isDeclared && n != skipped
 		}
 		skipped.copyCount--
 		skipped.isDamaged, skipped.hasAbandonedDisk, i.lostNodes = true, true, model.NewNodeSet(skipped.id)
