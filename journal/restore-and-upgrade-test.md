@@ -26,7 +26,7 @@ The marker's first version answered `busy`. That would have hidden the encrypted
 | The conditional commit | Two workers with different copies of 14 files, paused in turn | No version had segments of both copies |
 | The protocol number | Workers, gateways and `purge` of c36299b and 3212737 against this release, and the reverse for `purge`, with and without mutual TLS | No call ran. Commands, workers and the scheduler name both numbers. An old gateway logs nothing, and fails `/readyz` |
 | nginx | Encryption in place, under another name, as chunks and with the same modification time; ranges; subtitle versions; a restore. `purge --unwatched-for 30s` while a replaced and a current version played from its cache, also after a restore | The statuses of the gateways. Both versions stayed |
-| The simulation | Seeds 500,001 to 502,000, and all 17 planted bugs | No violation, and each bug was reported |
+| The simulation | Seeds 500,001 to 502,000 and all 17 planted bugs, and 600,001 to 601,000 with the undeclared restores below | No violation, and each bug was reported |
 
 Real power losses were not run, only SIGKILL and the simulation. Once, at a load average of 170, `store wait` exited with an error directly after a restart of all nodes.
 Its message was not recorded, and dozens of later restarts did not repeat it.
