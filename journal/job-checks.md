@@ -24,10 +24,12 @@ is busy. It waits.
 - Two jobs during a deletion, two replacements, a purge, a source outage and a kill of all nodes, read through the second gateway: one right result for each title.
   Warmed segments needed no encode, except those that were purged afterwards. A cancelled job exits with 1.
 - Two `warm` runs over a missing and a corrupt chunk blamed no worker, and damage in an original reached `status --check`.
+- With `--require-index` and a pass of about 14 s, the built-in player named the cause after 8 s and started by itself, and ffmpeg played.
+- With the fake encoder, a job of 400,000 named titles was created in 3.9 s, and read, listed, cancelled and erased in at most 0.13 s each. `index` of one title took 0.4 s.
 - The steps for a large archive, on two titles of age chunks. Their repair step lacked `onboard --force`.
 
 ## Limits
 
 - `damaged_titles` is lost with its scheduler. Only `is_indexed: false` and the job's results last.
 - Job records hold the names of encrypted titles in plaintext, as documented.
-- Not checked: the predictions of `playhead size` against a real job, the built-in player during a long required pass, and jobs under viewers' load.
+- Not checked: the predictions of `playhead size` against a real job, and jobs under viewers' load.

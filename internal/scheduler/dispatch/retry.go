@@ -55,7 +55,7 @@ func (t *leaseTable) needsCompleteProbe(holder *worker, first *cursor) bool {
 	return t.needsConfirmation(holder, first.track.ensurePending(first.index).failure)
 }
 
-// needsConfirmation takes a failure that can be nil. A busy worker says nothing about a chunk, so it is awaited without a timeout.
+// needsConfirmation takes a failure that can be nil. A busy worker says nothing about a chunk, so it has no timeout.
 func (t *leaseTable) needsConfirmation(holder *worker, failed *failure) bool {
 	if failed == nil || len(failed.incompleteProbers) == 0 {
 		return len(t.pool.workers) > 1
