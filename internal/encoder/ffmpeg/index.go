@@ -15,17 +15,29 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/source/sequential"
 )
 
 // IndexResult.Detail names the first maxDetailCount causes.
 const maxDetailCount = 3
 
+// The reads outside the window of a pass use a cache of passageCacheBytes, and those of titleProbe.source one of probeCacheBytes.
+const passageCacheBytes, probeCacheBytes = 32 << 20, 8 << 20
+
+// limitCache keeps a file that exceeds the default size of the shared block cache out of that cache.
+func limitCache(ctx context.Context, file source.File, maxBytes int64) context.Context {
+	if file.Size() <= 256<<20 {
+		return ctx
+	}
+	return blockcache.WithPrivateCache(ctx, maxBytes)
+}
+
 // IndexSource implements encoder.Indexer.
 func (e *Encoder) IndexSource(
 	ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(offset int64) error,
 ) (result encoder.IndexResult, _ error) {
-	ctx = process.MarkConfidential(source.MarkSingleUse(ctx), file.IsEncrypted())
+	ctx = process.MarkConfidential(source.MarkSingleUse(limitCache(ctx, file, passageCacheBytes)), file.IsEncrypted())
 	recorder := &reader.UnreadRecorder{File: file}
 	pass := scan.StartPass(ctx, recorder, reportProgress)
 	defer pass.Close()

@@ -64,7 +64,8 @@ func (e *Encoder) probeFile(
 	if pass == nil {
 		p.preloadEnds(ctx)
 	} else {
-		p.source = source.NewReader(source.LimitReadAhead(ctx, 1<<20), file) // The pass has read or will read the same bytes.
+		// The pass has read or will read the same bytes.
+		p.source = source.NewReader(source.LimitReadAhead(limitCache(ctx, file, probeCacheBytes), 1<<20), file)
 	}
 	if err := classifyDescriptionError(p.describeSource(ctx)); err != nil {
 		return encoder.Probe{}, err
@@ -185,7 +186,10 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	if p.data.Passages == nil {
 		if err := p.indexSource(ctx); err != nil {
 			return nil, err
-		} else if err := p.inspectPackets(ctx); err != nil {
+		} else if p.pass != nil {
+			p.tables = nil // It holds the moov box. Only the probe of a passage needs it again.
+		}
+		if err := p.inspectPackets(ctx); err != nil {
 			return nil, err
 		} else if err := p.refineVideo(ctx); err != nil {
 			return nil, err

@@ -56,6 +56,11 @@ func (p *titleProbe) readFrameTimes(ctx context.Context) (times []time.Duration,
 	}
 	switch {
 	case p.data.MP4.HasStream(video.Index):
+		frameCount := 0 // With append alone, the garbage is four times the size of the result.
+		for range p.data.MP4[video.Index].ListSamples(p.pages) {
+			frameCount++
+		}
+		times = slices.Grow(times, frameCount)
 		for extent := range p.data.MP4.ListExtents(p.pages, &video.Stream, 0) {
 			times = append(times, extent.Start)
 		}

@@ -98,7 +98,7 @@ func newTimeline(times []time.Duration, isFast bool) timeline {
 func markFastPassages(times []time.Duration, intervalCount int) (isFast []bool, fastCount int) {
 	isFast, intervalCount = make([]bool, len(times)), min(intervalCount, len(times)-1)
 	maxDuration := time.Duration(intervalCount)*time.Second/minDividedRate + media.TimestampPrecision
-	shortCounts := make([]int, len(times)) // The number of short intervals up to each time.
+	shortCounts := make([]int32, len(times)) // The number of short intervals up to each time.
 	for index := 1; index < len(times); index++ {
 		if shortCounts[index] = shortCounts[index-1]; times[index]-times[index-1] <= maxFastInterval {
 			shortCounts[index]++
@@ -106,7 +106,7 @@ func markFastPassages(times []time.Duration, intervalCount int) (isFast []bool, 
 	}
 	for start, next := 0, 0; intervalCount > 0 && start+intervalCount < len(times); start++ {
 		if end := start + intervalCount; times[end]-times[start] <= maxDuration &&
-			2*(shortCounts[end]-shortCounts[start]) >= intervalCount {
+			2*int(shortCounts[end]-shortCounts[start]) >= intervalCount {
 			for next = max(next, start); next <= end; next++ {
 				isFast[next], fastCount = true, fastCount+1
 			}
@@ -138,7 +138,8 @@ func (t timeline) assignFrames(video *media.Video) (lastFrame int64, showsAll bo
 	return lastFrame, showsAll
 }
 
-// ShowsAllFrames reports whether the grid of video, which has frameCount frames, suits source frames with the ascending media times.
+// ShowsAllFrames reports whether the grid of video, which has frameCount frames, suits source frames with the ascending
+// media times.
 func ShowsAllFrames(video *media.Video, times []time.Duration, frameCount int64) bool {
 	frames := newTimeline(times, video.StartsFast)
 	lastFrame, showsAll := frames.assignFrames(video)

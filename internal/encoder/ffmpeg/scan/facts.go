@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/probe"
@@ -31,8 +32,8 @@ type Facts struct {
 	video        *media.Video
 	sets         *setVisitor
 	orientations *orientationVisitor
-	// frames holds the PTS and the offset of each video packet that has a timestamp.
-	frames   []timestamp
+	// frames holds the PTS and the offset of each video packet that has a timestamp, until Complete.
+	frames   container.SampleEncoder
 	captions captionVisitor
 	blocks   *matroska.Survey
 	essence  *mxf.Survey
@@ -72,7 +73,7 @@ func (s *scanner) addVisitors() *Facts {
 	if facts.video = new(*s.video); s.Data.Matroska != nil || s.Data.Description.Format == media.FormatMPEGTS {
 		s.addVideoVisitor(func(current *packet) {
 			if current.HasPTS {
-				facts.frames = append(facts.frames, timestamp{current.Offset, current.PTS})
+				facts.frames.AddSample(container.Sample{Offset: current.Offset, PTS: current.PTS})
 			}
 		})
 	}
@@ -128,7 +129,7 @@ func (f *Facts) Complete(ctx context.Context, title Title, content *io.SectionRe
 	}
 	video := data.Description.Video
 	if video.DecoderDelay == 0 {
-		video.FrameTimes = f.listFrameTimes(data)
+		video.FrameTimes, f.frames = f.listFrameTimes(data), container.SampleEncoder{}
 	}
 	if f.sets == nil {
 		return nil
@@ -158,15 +159,16 @@ func (f *Facts) listFrameTimes(data *reader.TitleData) (times []time.Duration) {
 	case description.Format != media.FormatMPEGTS:
 		return nil
 	}
+	times = slices.Grow(times, f.frames.SampleCount)
 	repair.Visit = func(sample container.Sample) bool {
 		times = append(times, repair.Timescale.ConvertToDuration(sample.PTS))
 		return true
 	}
-	for _, frame := range f.frames {
+	for frame := range container.DecodeSamples(f.frames.Page) {
 		if data.Matroska == nil {
-			frame.ticks = int64(data.ConvertTimestamp(data.Description, frame.offset, frame.ticks))
+			frame.PTS = int64(data.ConvertTimestamp(data.Description, frame.Offset, frame.PTS))
 		}
-		repair.AddSample(container.Sample{PTS: frame.ticks})
+		repair.AddSample(container.Sample{PTS: frame.PTS})
 	}
 	repair.Flush()
 	return times
