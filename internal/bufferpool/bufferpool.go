@@ -58,3 +58,10 @@ func Put(buffer []byte) {
 		freeBuffers = slices.Delete(freeBuffers, 0, 1)
 	}
 }
+
+// CountFreeBytes returns the total capacity of the buffers that wait for reuse.
+func CountFreeBytes() int64 {
+	mutex.Lock()
+	defer mutex.Unlock()
+	return int64(freeBytes)
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -57,7 +58,8 @@ func PaceCollector(ctx context.Context, countCacheBytes func() int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for previous := 100; os.Getenv("GOGC") == "" && wait.Sleep(ctx, pacingInterval) == nil; {
 		metrics.Read(samples)
-		if percent := computeGCPercent(int64(samples[0].Value.Uint64()), countCacheBytes()); percent != previous {
+		cacheBytes := countCacheBytes() + bufferpool.CountFreeBytes()
+		if percent := computeGCPercent(int64(samples[0].Value.Uint64()), cacheBytes); percent != previous {
 			debug.SetGCPercent(percent)
 			previous = percent
 		}

@@ -25,9 +25,10 @@ const maxDetailCount = 3
 // The reads outside the window of a pass use a cache of passageCacheBytes, and those of titleProbe.source one of probeCacheBytes.
 const passageCacheBytes, probeCacheBytes = 32 << 20, 8 << 20
 
-// limitCache keeps a file that exceeds the default size of the shared block cache out of that cache.
+// limitCache keeps a large file out of the shared block cache. At a high bit rate, ffprobe then reads up to 170 MB more.
 func limitCache(ctx context.Context, file source.File, maxBytes int64) context.Context {
-	if file.Size() <= 256<<20 {
+	const maxSharedFileBytes = 4 << 30
+	if file.Size() <= maxSharedFileBytes {
 		return ctx
 	}
 	return blockcache.WithPrivateCache(ctx, maxBytes)
