@@ -63,6 +63,36 @@ Each change by itself, on 0.4 to 1.4 GB:
 | The analysis of a late stream ends after 64 MiB (one packet with a wrong PID, in 290 MB) | 2.0 reads | 1.4 |
 | Hashing each 128 KiB as it arrives, instead of each 4 MiB. Both versions shared one core. **Not kept** | 0.56 to 0.76 GB/s | 0.57 to 0.76 |
 
+## Memory of long titles
+Peak resident memory is about twice the largest live heap, because garbage may equal whatever is not a cache. Heap profiles at the peak showed the causes.
+The "40 GB" title is 600 MB of MPEG-TS at 5 Mbit/s, 67 times (66 jumps). The others have tiny packets, but as many as 40 GB would have: 4.9 million in 17.8 hours,
+or half of that. They were measured with the private caches enabled from 256 MiB on. One run for each figure unless two are given, at a load of 40 to 180. Peak MB, cumulative:
+
+| Change | MPEG-TS, 40 GB | MPEG-TS, 17.8 h | MP4, 17.8 h | MP4, 8.9 h |
+|---|---|---|---|---|
+| Before | 637, without pacing | 279, 287 | 478, 485 | 299 |
+| A private block cache of 16 MiB. The shared one kept the ranges around jumps, and a second copy of the `moov` box | | 292 | 409 | |
+| 32 MiB, for four passages at once. `moov` is released after indexing, frame timestamps are varints, and their list is allocated once | 308 | 234 | 332 | |
+| 8 MiB for the reader of the probe itself. The varints are released after use | 263 | 219 | 302 | 219 |
+| The pacer counts the free buffers of `bufferpool` as cache | **246, 253** | **206** | **261** | **237** |
+
+The 40 GB figures include 10 MB of block digests, which the benchmark holds and a worker stores. That title is read 1.004 times.
+**An MP4 of 5 million packets still exceeds 256 MB**: its `moov` box of 58 MB and 41 MB of index pages are live together. The remedy is to parse the tables from the file.
+
+The private caches first applied from 256 MiB on. Forcing them on the tests' sources of 110 MB showed the cost: ffprobe analyses the start several times, and at a high
+bit rate read up to 170 MB beyond the size. Six joined recordings were read 2.8 times instead of 2.2. So they apply above 4 GiB.
+
+## A second search for CPU time in MPEG-TS
+Nothing was kept. Of 1.33 CPU seconds for each GB (6.6 GB, load 65), receiving took 0.25, GHASH 0.25, CTR 0.28, and the demultiplexer with its visitors 0.22.
+The S3 client reads into the piece without a copy, and the pieces are reused: clearing memory took 0.01. The 40 GB title gave 0.75 to 0.81 GB for each CPU second.
+Two attempts to avoid cache misses, alternately on 700 MB, where ffprobe weighs more, at a load of 77 to 111:
+
+| Variant | GB for each CPU second |
+|---|---|
+| Unchanged | 0.44, 0.52, 0.54 |
+| A window of 256 KiB in the demultiplexer instead of 512 | 0.48, 0.48, 0.51 |
+| Hashing each 128 KiB as it arrives | 0.52, 0.49, 0.49 |
+
 ## Checks, and wrong guesses
 - The 673 small sources of the encoder's tests were probed with the audits' code and indexed with this. Three descriptions differed: two edit lists whose hidden parameter sets
   are now found, and one by a change of the audio mix in between. Four joined recordings were called damaged, because a join looks like damage to the scan of the whole file.
