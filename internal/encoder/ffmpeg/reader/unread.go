@@ -15,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
 )
 
 // maxUnreadRangeCount bounds the failing reads that each job of a title with lost chunks repeats.
@@ -97,6 +98,8 @@ func CheckUnreadRanges(ctx context.Context, file source.File, ranges []source.Ra
 	var group errgroup.Group
 	for _, unread := range ranges {
 		group.Go(func() error {
+			const cacheBytes = 20 << 20
+			ctx := blockcache.WithPrivateCache(ctx, cacheBytes) // The shared cache can hold a chunk that the archive has lost.
 			_, err := io.Copy(io.Discard,
 				io.NewSectionReader(source.NewReader(source.LimitReadAhead(ctx, 0), file), unread.Start, unread.Length()))
 			if err == nil {
