@@ -71,3 +71,14 @@ The tail of 50 s was not seeks, but viewers who changed their title: the look-up
 The fourth rule did nothing, because all look-ups came from one address and so were bulk requests, which never count as overload. The fifth oscillated: the load is a mean of 4 s, and the whole backlog restarted whenever it fell.
 
 Not done: newcomers to titles that are already probed or indexed are limited only by the gateway.
+
+## On an idle machine
+
+The method of [publish-gate.md](publish-gate.md#cost), with three alternating runs of each commit.
+
+| Commit | Seek p99, s | Late waits | Worker CPU, ms/MB | S3 requests for each viewer-second | Read ratio |
+|---|---|---|---|---|---|
+| c36299b | 18.5, 18.3, 15.7 | 581, 536, 451 | 19.6, 18.3, 18.6 | 12.2 | 5.8 to 6.1 |
+| 50f24ad6 | **3.63**, 1.33, 1.36 | **62**, 0, 0 | 19.7, 15.6, 15.2 | 7.8 | 5.3 to 5.4 |
+
+In the bad run the VM waited 58 s for its host's CPUs, against at most 0.3 s in the five others. So the target of 1.5 s holds with full cores, but has no margin for a quarter less CPU time.

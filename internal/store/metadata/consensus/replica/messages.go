@@ -59,6 +59,8 @@ func getPosition(message *consensuspb.Message) model.Position {
 // getHistory returns that of the index, or that of the log while the index is being rebuilt.
 func (r *Replica) getHistory() model.History {
 	logged := r.Storage.Log.GetHistory()
+	// A rebuild ends at the commit index. Recovering peers would wait for ever to reach a later position.
+	logged.AppliedIndex = min(logged.AppliedIndex, r.Storage.Log.GetMetadata().Commit)
 	if logged.AppliedIndex > r.state.AppliedIndex && !failpoint.IsActive(failpoint.LogWithoutHistory) {
 		return logged
 	}
