@@ -183,17 +183,19 @@ func (s *fakeSchedulers) Explain(context.Context, segment.Key) (client.SegmentEx
 	return client.SegmentExplanation{State: client.StateQueued, Tier: client.TierSoon, Rank: 7}, s.reportErr
 }
 
+// catalogMutex guards every fakeCatalog, because those of two gateways can share their revisions.
+var catalogMutex sync.Mutex
+
 // fakeCatalog lists the keys of revisions on one page.
 type fakeCatalog struct {
 	source.Catalog
-	mutex     sync.Mutex
 	revisions map[string]string
 	isHung    bool
 }
 
 func (c *fakeCatalog) setRevision(name, revision string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	catalogMutex.Lock()
+	defer catalogMutex.Unlock()
 	c.revisions[name] = revision
 }
 
@@ -205,9 +207,9 @@ func (c *fakeCatalog) List(_ context.Context, cursor string, _ int) ([]string, s
 }
 
 func (c *fakeCatalog) GetRevision(ctx context.Context, name string) (string, error) {
-	c.mutex.Lock()
+	catalogMutex.Lock()
 	revision, isHung := c.revisions[name], c.isHung
-	c.mutex.Unlock()
+	catalogMutex.Unlock()
 	if isHung {
 		<-ctx.Done()
 		return "", ctx.Err()

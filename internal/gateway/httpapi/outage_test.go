@@ -315,6 +315,7 @@ func TestUnknownTitlesNeitherQueueAuditsNorDisplaceThatOfADeletion(t *testing.T)
 		}
 		h.requireProblem(h.sendGet(filmURL), 404, "title_not_found")
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		require.LessOrEqual(h, h.store.listingCount, 101)
 		h = h.restartGateway()
 		h.startSourceOutage(h)

@@ -11,8 +11,8 @@ import (
 )
 
 func (c *fakeCatalog) setHung(isHung bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	catalogMutex.Lock()
+	defer catalogMutex.Unlock()
 	c.isHung = isHung
 }
 
