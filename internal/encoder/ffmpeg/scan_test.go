@@ -140,7 +140,8 @@ func FuzzScan(f *testing.F) {
 	formats := []string{"mpegts", "mpeg", "avi", "mxf", "matroska"}
 	for index, format := range formats {
 		for codecIndex, options := range []string{"-c:v libx264", "-c:v mpeg2video"} {
-			f.Add(uint8(index+len(formats)*codecIndex), generateFile(f, "bin", "-f lavfi -i color=s=16x16:d=0.2 %s -f %s", options, format))
+			f.Add(uint8(index+len(formats)*codecIndex),
+				generateFile(f, "bin", "-f lavfi -i color=s=16x16:d=0.2 %s -f %s", options, format))
 		}
 	}
 	f.Fuzz(func(t *testing.T, selector uint8, content []byte) {

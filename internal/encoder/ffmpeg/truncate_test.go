@@ -20,7 +20,8 @@ func TestTruncatedMP4HasTheSameDescription(t *testing.T) {
 	for _, options := range []string{
 		"", "-movflags faststart+negative_cts_offsets -chunk_duration 500000", "-output_ts_offset 7.3",
 		negativeStartOptions + "-1.5", negativeStartOptions + "-120", "-movflags frag_keyframe",
-		"-movflags frag_keyframe+empty_moov+default_base_moof -output_ts_offset 7.3", "-movflags frag_keyframe+separate_moof+delay_moov",
+		"-movflags frag_keyframe+empty_moov+default_base_moof -output_ts_offset 7.3",
+		"-movflags frag_keyframe+separate_moof+delay_moov",
 	} {
 		data := generateFile(t, "mp4", "-stream_loop 70 -i %s -c copy %s", clip, options)
 		source := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))

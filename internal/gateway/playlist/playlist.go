@@ -59,7 +59,8 @@ func WriteMultivariant(
 		}
 	}
 	formatURI := func(track segment.Track) string {
-		return fmt.Sprintf("%s/%s/%s%s", cmp.Or(manifest.FindTrack(track).Version, version).FormatInEpoch(epoch), track, FileName, query)
+		trackVersion := cmp.Or(manifest.FindTrack(track).Version, version)
+		return fmt.Sprintf("%s/%s/%s%s", trackVersion.FormatInEpoch(epoch), track, FileName, query)
 	}
 	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
 	var audioPeak, audioAverage int

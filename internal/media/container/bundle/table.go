@@ -2,7 +2,8 @@ package bundle
 
 import "encoding/binary"
 
-// table holds the varints of a page of container.SampleEncoder by column, with absolute offsets. sizes includes the keyframe flag.
+// table holds the varints of a page of container.SampleEncoder by column, with absolute offsets.
+// sizes includes the keyframe flag.
 type table struct{ offsets, sizes, timeSteps, durationSteps []int64 }
 
 func (t *table) getEnd(index int) int64 { return t.offsets[index] + t.sizes[index]>>1 }

@@ -33,7 +33,9 @@ func scanPackets(reader *container.Reader, start, referenceTicks int64, visit fu
 }
 
 // scanPacketsFrom is scanPackets from the first occurrence of signature on.
-func scanPacketsFrom(reader *container.Reader, start int64, signature []byte, visit func(packet []byte, offset int64) bool) error {
+func scanPacketsFrom(
+	reader *container.Reader, start int64, signature []byte, visit func(packet []byte, offset int64) bool,
+) error {
 	for offset := start; offset < reader.Size()-packetPrefixBytes; {
 		if offset-start > container.MaxRangeBytes {
 			return fmt.Errorf("%w: the scan from offset %d exceeds %d bytes", container.ErrUnsupported, start, container.MaxRangeBytes)

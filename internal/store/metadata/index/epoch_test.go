@@ -36,7 +36,8 @@ func TestEpochBeginsAfterTheLastCertainCommitAndSurvivesARestart(t *testing.T) {
 	for _, entry := range collectRecords(t, x.ScanTitleEntries(testTitle)) {
 		actual = append(actual, epochs.LabelEntry(entry).Epochs)
 	}
-	require.Equal(t, []segment.EpochRange{{First: 0, Last: 8}, {First: 7, Last: 8}, {First: 7, Last: 8}, {First: 8, Last: 8}}, actual)
+	require.Equal(t, []segment.EpochRange{{First: 0, Last: 8}, {First: 7, Last: 8}, {First: 7, Last: 8}, {First: 8, Last: 8}},
+		actual)
 }
 
 func TestPackThatWasPreparedBeforeAnEpochDoesNotBegin(t *testing.T) {

@@ -38,7 +38,9 @@ func (m referenceIndex) applyCommand(command index.Command, logIndex uint64) (in
 		}
 		holders := []model.Holder{commit.Upload.Receipts[0].Holder}
 		placement := model.Placement{Upload: commit.Upload.ID, DataShardCount: 1, Holders: holders}
-		m.entries[commit.Key] = model.Entry{Key: commit.Key, Size: commit.Size, IsSealed: true, Placement: placement, LogIndex: logIndex}
+		m.entries[commit.Key] = model.Entry{
+			Key: commit.Key, Size: commit.Size, IsSealed: true, Placement: placement, LogIndex: logIndex,
+		}
 	}
 	if m.entries[commit.Key].Placement.Upload != commit.Upload.ID {
 		return index.Conflict, m.entries[commit.Key]
