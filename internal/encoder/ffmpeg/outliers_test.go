@@ -211,8 +211,8 @@ func TestFragmentedRecordingEndsWithItsLastFrame(t *testing.T) {
 	require.InDelta(t, sparseSeconds, probeTitle(t, source.generateSource(t)).Manifest.Duration.Seconds(), 2.5)
 }
 
-// All-intra H.264 declares no reorder depth. A decoder that assumes the largest one pairs each frame with the DTS of a later packet,
-// and ffmpeg uses those from the first frame without a PTS on.
+// All-intra H.264 declares no reorder depth. A decoder that assumes the largest one pairs each frame with the DTS of a
+// later packet, and ffmpeg uses those from the first frame without a PTS on.
 func TestUntimedFrameDelaysNoLaterFrame(t *testing.T) {
 	t.Parallel()
 	data := signal{extension: "ts", options: h264Options + "-g 1 -an"}.generateSource(t)

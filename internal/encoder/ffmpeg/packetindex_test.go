@@ -140,7 +140,9 @@ func removeTimestamps(header []byte) {
 // drawMPEGSource returns a transport or program stream of the test signal, with faults that recordings have.
 func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
 	codec := drawElement(random, h264Codec, h264Codec, videoCodecs[3], videoCodecs[4])
-	source := signal{extension: drawElement(random, "ts", "ts", "ts", "m2ts"), frameRate: drawElement(random, broadcastFrameRates...)}
+	source := signal{
+		extension: drawElement(random, "ts", "ts", "ts", "m2ts"), frameRate: drawElement(random, broadcastFrameRates...),
+	}
 	audio := drawElement(random, "aac", "aac -mpegts_flags latm", "ac3", "eac3", "mp2", "libmp3lame", "dca -strict -2")
 	variant := drawElement(random, codec.variants...)
 	if codec.options == videoCodecs[4].options && random.IntN(2) == 0 {
@@ -278,7 +280,8 @@ func TestIndexedTitlePlaysPastAMissingChunk(t *testing.T) {
 		t.Run(extension, func(t *testing.T) {
 			t.Parallel()
 			title := newTestTitle(t, generateFile(t, extension,
-				"-f lavfi -i testsrc2=s=96x64:d=24,noise=alls=60:allf=t -f lavfi -i sine=d=24:r=48000 %s -g 25 -b:v 2M", options)).indexSource(t)
+				"-f lavfi -i testsrc2=s=96x64:d=24,noise=alls=60:allf=t -f lavfi -i sine=d=24:r=48000 %s -g 25 -b:v 2M",
+				options)).indexSource(t)
 			title.threadCount = 1
 			tracks, expected := []segment.Track{segment.Track360p, firstAudioTrack}, map[segment.Track][]byte{}
 			for _, track := range tracks {
@@ -348,7 +351,8 @@ func TestPacketIndexAssumesNoParameterSetsOfAMissingChunk(t *testing.T) {
 
 func TestHEVCSeekOmitsAnEarlierPictureWithoutATimestamp(t *testing.T) {
 	t.Parallel()
-	source := signal{extension: "ts", frameRate: 24, options: videoCodecs[3].options + " log-level=none:pools=1:open-gop=1 -g 11 -an"}
+	options := videoCodecs[3].options + " log-level=none:pools=1:open-gop=1 -g 11 -an"
+	source := signal{extension: "ts", frameRate: 24, options: options}
 	data := editVideoPackets(source.generateSource(t), func(number int, _, header []byte) {
 		if number == 103 {
 			removeTimestamps(header)
