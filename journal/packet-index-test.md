@@ -45,3 +45,7 @@ Two faults appeared:
 - **Seed 211** has 255 of about 312,000 samples that differ by over 0.02, with the largest, 0.11, in the last 10 ms. Neither track has an offset that the other lacks,
   to the resolution of one period of the sweep. The RMS limit of 0.02 is sound for offsets: one sample gives at least 0.0075 in a window, and more at the sweep's higher
   frequencies. It would miss a click of a few samples, which the former limit would have found.
+
+## Correction: seeds 50 and 224
+Seed 50 has no damage. `findPacketStart` takes the PCR bytes `47 e4 7e 00` for a transport header, so `SelectStreams` erases a PES header of the played program, and
+the seek loses that frame. The indexed job is right. Seed 224 has the same symptom, so "concealment" above is probably wrong. No fix was tried yet.
