@@ -48,4 +48,10 @@ Two faults appeared:
 
 ## Correction: seeds 50 and 224
 Seed 50 has no damage. `findPacketStart` takes the PCR bytes `47 e4 7e 00` for a transport header, so `SelectStreams` erases a PES header of the played program, and
-the seek loses that frame. The indexed job is right. Seed 224 has the same symptom, so "concealment" above is probably wrong. No fix was tried yet.
+the seek loses that frame. The indexed job is right. Seed 224 had the same cause, so "concealment" above was wrong.
+
+| Option | Result |
+|---|---|
+| Take the earliest candidate | Not built. By arithmetic, the previous packet's payload forms a false header before about 1 PES header in 1,400 |
+| Require a neighbouring sync byte | Not built. It would lose the packets beside damage, and consecutive PCRs repeat their high bytes, so they confirm each other |
+| **Among several candidates take the one with most neighbouring sync bytes, and the earliest in a tie** | Chosen. A single candidate costs nothing. Both seeds pass, as does `TestSelectStreamsIgnoresBytesThatResembleATransportHeader` |

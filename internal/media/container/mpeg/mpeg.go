@@ -79,7 +79,7 @@ type rewritingReader struct {
 
 // ReadAt is called only with ranges inside the source.
 func (r rewritingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	start := max(offset-transportPacketBytes, 0)
+	start := max(offset-packetContextBytes, 0)
 	data, err := readRange(r.source, start, offset+int64(len(buffer))+maxHeaderBytes)
 	if err != nil {
 		return 0, err

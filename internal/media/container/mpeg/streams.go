@@ -9,6 +9,8 @@ const (
 	transportPacketBytes = 188
 	transportSyncByte    = 0x47
 	unknownStreamID      = -1
+	// packetContextBytes is how much findPacketStart needs before a payload: its own packet, and two more of any size.
+	packetContextBytes = 3 * 204
 	// A transport packet has unitStartFlag in byte 1 of its header, and the other flags in byte 3.
 	transportHeaderBytes, unitStartFlag, adaptationFlag, payloadFlag = 4, 0x40, 0x20, 0x10
 )
@@ -32,14 +34,32 @@ func findPayloadOffset(packet []byte) int {
 }
 
 // findPacketStart returns the position of the transport packet that starts a unit with its payload at position of data, or -1.
+// A PCR or the previous payload can resemble a header, so the neighbouring sync bytes decide between candidates.
+// The earlier one wins a tie, since consecutive PCRs repeat their high bytes.
 func findPacketStart(data []byte, position int) int {
+	best := -1
 	for start := position - transportHeaderBytes; start >= max(position-transportPacketBytes, 0); start-- {
 		packet := data[start:]
-		if packet[0] == transportSyncByte && packet[1]&unitStartFlag != 0 && start+findPayloadOffset(packet) == position {
-			return start
+		if packet[0] == transportSyncByte && packet[1]&unitStartFlag != 0 && start+findPayloadOffset(packet) == position &&
+			(best < 0 || countNeighbours(data, start) >= countNeighbours(data, best)) {
+			best = start
 		}
 	}
-	return -1
+	return best
+}
+
+// countNeighbours returns how many of the two packets on each side of start have a sync byte, for the best packet size.
+func countNeighbours(data []byte, start int) (maxCount int) {
+	for _, size := range packetSizes {
+		count := 0
+		for position := start - 2*size; position <= start+2*size; position += size {
+			if position != start && position >= 0 && position < len(data) && data[position] == transportSyncByte {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
 }
 
 // findProgramStreamID returns ffmpeg's ID of the video or audio stream to which a packet of a program stream belongs.
