@@ -9,6 +9,6 @@
 - **Cost:** without workers, `warm` of an unprobed title waits, and prints the cause every 10 s.
 - **Test:** `TestPlanWaitsForAProbeWhileTheClusterIsBusy` and `TestReplacedTitleIsPlannedAgain` in internal/warm.
   Since `warm` is a [job](../jobs.md), they are `TestJobRetriesABusyClusterWithoutALimitAndOtherFailuresForAMinute` and
-  `TestJobFollowsATitleThatIsReplacedDuringItsPass` in internal/gateway/httpapi.
+  `TestWarmJobEncodesTheWholeReplacementOfItsTitle` in internal/gateway/httpapi.
   The reproduction's 160x90 title has only its original in the default playlist, so `warm` now encodes nothing for it and the script reports 10 of 10 segments
   missing. With `--renditions all` it passes: 0 of 20.

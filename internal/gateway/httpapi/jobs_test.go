@@ -160,6 +160,29 @@ func TestWarmJobWaitsForEveryAudioAndSubtitleTrack(t *testing.T) {
 	})
 }
 
+func TestWarmJobEncodesTheWholeReplacementOfItsTitle(t *testing.T) {
+	runTest(t, func(h *harness) {
+		publishSegments := func(title segment.TitleRef, start, end uint32) {
+			for _, info := range filmManifest.Tracks {
+				for index := start; index < end; index++ {
+					h.store.publishObject(title.Key(info.Track, index), nil, false)
+				}
+			}
+		}
+		h.startJob(`"kind": "warm", "renditions": ["720p"]`)
+		replacement, manifest := segment.NewTitleRef(filmID, "second", profile, 0), *filmManifest
+		manifest.Duration *= 2
+		h.publishManifest(replacement, &manifest, false)
+		h.catalog.setRevision(filmName, replacement.Revision)
+		publishSegments(film, 0, filmManifest.SegmentCount())
+		publishSegments(replacement, 0, filmManifest.SegmentCount())
+		time.Sleep(time.Minute)
+		require.Equal(h, client.JobRunning, h.getJob().State)
+		publishSegments(replacement, filmManifest.SegmentCount(), manifest.SegmentCount())
+		h.requireResult(client.ResultOK, "")
+	})
+}
+
 func TestWarmJobEndsATitleOnlyForAFailureOfItsOwnSegments(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.startJob(`"kind": "warm", "renditions": ["720p"], "end_s": 4`)

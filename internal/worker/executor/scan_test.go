@@ -193,5 +193,7 @@ func TestAPassedAuditOfAnEarlierReleaseReplacesTheScanOfKeyframes(t *testing.T) 
 		cluster.objects.Store(testTitle.Key(segment.TrackAudit, 0), []byte(`{"format":1}`))
 		require.NoError(t, cluster.encodeAt(10*time.Minute))
 		require.Zero(t, cluster.scannedTime)
+		require.NoError(t, cluster.runTask(t.Context(), segment.TrackPacketScan, toScanIndex(10*time.Minute), 0))
+		require.Equal(t, 10*time.Minute, cluster.scannedTime, "the audit has not read the packets between keyframes")
 	})
 }
