@@ -33,3 +33,22 @@ gateway continues it. A directory has its own list, so that browsing does not wa
 The last row misses the target: no filter can skip a block. On a running gateway with the 3 million synthetic titles, the
 first request took 3.8 s and five later searches 2 to 111 ms. A title was described in 3 ms during the scan. The root and
 the catalog were scanned at once, and the resident size grew by 450 MB.
+
+## One gateway lists for all
+
+With a directory for each title, a scan makes one request for each: 455 names a second at 30 ms, or an estimated 1.8 hours for 3 million. Each gateway
+paid that before its first search, also a new one that an autoscaler had just started.
+
+| Option | Result |
+|---|---|
+| Forward each search to one gateway | Not built. It saves memory, but one search takes up to 0.9 CPU seconds, and that gateway's end costs a whole scan |
+| Publish the list in the store | Not built. It would outlast a restart of all gateways, but needs a lease, sealing, and the deletion of earlier lists in a write-once store |
+| The oldest gateway lists | Not built. The oldest can lack a list that a younger one has |
+| **Gateways with a list rank first, then the highest ID. The others copy its blocks** | Chosen. A new gateway starts no scan, and a successor already has the list |
+
+A copy takes the age and the duration of the scan too, so all gateways find it outdated together, and only the lister repeats it. Blocks are sent only if
+their digest has changed. A gateway scans by itself after two failed copies, since the lister alone may have lost the source.
+
+With 3 million synthetic titles and three gateways on a busy machine, the first search took 3.5 s and 4 CPU seconds on the lister. A gateway that asked afterwards
+answered in 0.19 s. One run. I expected no second scan at all, but for up to 0.2 s after a first copy, a gateway has not yet heard that the lister has a list.
+That repeats only scans that take under 20 ms.

@@ -280,7 +280,9 @@ func (x *PingRequest) GetPeerId() uint64 {
 type PingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver reaches a scheduler.
-	HasScheduler  bool `protobuf:"varint,1,opt,name=has_scheduler,json=hasScheduler,proto3" json:"has_scheduler,omitempty"`
+	HasScheduler bool `protobuf:"varint,1,opt,name=has_scheduler,json=hasScheduler,proto3" json:"has_scheduler,omitempty"`
+	// The receiver has a list of all titles.
+	HasTitleList  bool `protobuf:"varint,2,opt,name=has_title_list,json=hasTitleList,proto3" json:"has_title_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,177 @@ func (x *PingResponse) GetHasScheduler() bool {
 	return false
 }
 
+func (x *PingResponse) GetHasTitleList() bool {
+	if x != nil {
+		return x.HasTitleList
+	}
+	return false
+}
+
+type ListTitlesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PeerId uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	// The digest of the caller's list.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTitlesRequest) Reset() {
+	*x = ListTitlesRequest{}
+	mi := &file_gatewaypb_cache_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTitlesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTitlesRequest) ProtoMessage() {}
+
+func (x *ListTitlesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gatewaypb_cache_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTitlesRequest.ProtoReflect.Descriptor instead.
+func (*ListTitlesRequest) Descriptor() ([]byte, []int) {
+	return file_gatewaypb_cache_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListTitlesRequest) GetPeerId() uint64 {
+	if x != nil {
+		return x.PeerId
+	}
+	return 0
+}
+
+func (x *ListTitlesRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+type ListTitlesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first response has these fields. During the first scan it has only is_scanning and name_count.
+	IsScanning bool   `protobuf:"varint,1,opt,name=is_scanning,json=isScanning,proto3" json:"is_scanning,omitempty"`
+	NameCount  uint64 `protobuf:"varint,2,opt,name=name_count,json=nameCount,proto3" json:"name_count,omitempty"`
+	Digest     uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The time since the scan ended, and its duration.
+	AgeNs      int64 `protobuf:"varint,4,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	DurationNs int64 `protobuf:"varint,5,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// Each later response is one block.
+	Names         []byte `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
+	FoldedNames   []byte `protobuf:"bytes,7,opt,name=folded_names,json=foldedNames,proto3" json:"folded_names,omitempty"`
+	LastSortKey   []byte `protobuf:"bytes,8,opt,name=last_sort_key,json=lastSortKey,proto3" json:"last_sort_key,omitempty"`
+	Filter        []byte `protobuf:"bytes,9,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTitlesResponse) Reset() {
+	*x = ListTitlesResponse{}
+	mi := &file_gatewaypb_cache_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTitlesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTitlesResponse) ProtoMessage() {}
+
+func (x *ListTitlesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gatewaypb_cache_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTitlesResponse.ProtoReflect.Descriptor instead.
+func (*ListTitlesResponse) Descriptor() ([]byte, []int) {
+	return file_gatewaypb_cache_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListTitlesResponse) GetIsScanning() bool {
+	if x != nil {
+		return x.IsScanning
+	}
+	return false
+}
+
+func (x *ListTitlesResponse) GetNameCount() uint64 {
+	if x != nil {
+		return x.NameCount
+	}
+	return 0
+}
+
+func (x *ListTitlesResponse) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ListTitlesResponse) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
+func (x *ListTitlesResponse) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *ListTitlesResponse) GetNames() []byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListTitlesResponse) GetFoldedNames() []byte {
+	if x != nil {
+		return x.FoldedNames
+	}
+	return nil
+}
+
+func (x *ListTitlesResponse) GetLastSortKey() []byte {
+	if x != nil {
+		return x.LastSortKey
+	}
+	return nil
+}
+
+func (x *ListTitlesResponse) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 var File_gatewaypb_cache_proto protoreflect.FileDescriptor
 
 const file_gatewaypb_cache_proto_rawDesc = "" +
@@ -345,12 +518,31 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x06 \x01(\aR\tlastEpoch\"&\n" +
 	"\vPingRequest\x12\x17\n" +
-	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"3\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"Y\n" +
 	"\fPingResponse\x12#\n" +
-	"\rhas_scheduler\x18\x01 \x01(\bR\fhasScheduler2\xa8\x01\n" +
+	"\rhas_scheduler\x18\x01 \x01(\bR\fhasScheduler\x12$\n" +
+	"\x0ehas_title_list\x18\x02 \x01(\bR\fhasTitleList\"D\n" +
+	"\x11ListTitlesRequest\x12\x17\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x99\x02\n" +
+	"\x12ListTitlesResponse\x12\x1f\n" +
+	"\vis_scanning\x18\x01 \x01(\bR\n" +
+	"isScanning\x12\x1d\n" +
+	"\n" +
+	"name_count\x18\x02 \x01(\x04R\tnameCount\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x15\n" +
+	"\x06age_ns\x18\x04 \x01(\x03R\x05ageNs\x12\x1f\n" +
+	"\vduration_ns\x18\x05 \x01(\x03R\n" +
+	"durationNs\x12\x14\n" +
+	"\x05names\x18\x06 \x01(\fR\x05names\x12!\n" +
+	"\ffolded_names\x18\a \x01(\fR\vfoldedNames\x12\"\n" +
+	"\rlast_sort_key\x18\b \x01(\fR\vlastSortKey\x12\x16\n" +
+	"\x06filter\x18\t \x01(\fR\x06filter2\x89\x02\n" +
 	"\fCacheService\x12K\n" +
 	"\x04Read\x12 .playhead.gateway.v1.ReadRequest\x1a!.playhead.gateway.v1.ReadResponse\x12K\n" +
-	"\x04Ping\x12 .playhead.gateway.v1.PingRequest\x1a!.playhead.gateway.v1.PingResponseB*Z(github.com/dimora/playhead/api/gatewaypbb\x06proto3"
+	"\x04Ping\x12 .playhead.gateway.v1.PingRequest\x1a!.playhead.gateway.v1.PingResponse\x12_\n" +
+	"\n" +
+	"ListTitles\x12&.playhead.gateway.v1.ListTitlesRequest\x1a'.playhead.gateway.v1.ListTitlesResponse0\x01B*Z(github.com/dimora/playhead/api/gatewaypbb\x06proto3"
 
 var (
 	file_gatewaypb_cache_proto_rawDescOnce sync.Once
@@ -364,21 +556,25 @@ func file_gatewaypb_cache_proto_rawDescGZIP() []byte {
 	return file_gatewaypb_cache_proto_rawDescData
 }
 
-var file_gatewaypb_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gatewaypb_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_gatewaypb_cache_proto_goTypes = []any{
-	(*ReadRequest)(nil),  // 0: playhead.gateway.v1.ReadRequest
-	(*ReadResponse)(nil), // 1: playhead.gateway.v1.ReadResponse
-	(*Content)(nil),      // 2: playhead.gateway.v1.Content
-	(*PingRequest)(nil),  // 3: playhead.gateway.v1.PingRequest
-	(*PingResponse)(nil), // 4: playhead.gateway.v1.PingResponse
+	(*ReadRequest)(nil),        // 0: playhead.gateway.v1.ReadRequest
+	(*ReadResponse)(nil),       // 1: playhead.gateway.v1.ReadResponse
+	(*Content)(nil),            // 2: playhead.gateway.v1.Content
+	(*PingRequest)(nil),        // 3: playhead.gateway.v1.PingRequest
+	(*PingResponse)(nil),       // 4: playhead.gateway.v1.PingResponse
+	(*ListTitlesRequest)(nil),  // 5: playhead.gateway.v1.ListTitlesRequest
+	(*ListTitlesResponse)(nil), // 6: playhead.gateway.v1.ListTitlesResponse
 }
 var file_gatewaypb_cache_proto_depIdxs = []int32{
 	0, // 0: playhead.gateway.v1.CacheService.Read:input_type -> playhead.gateway.v1.ReadRequest
 	3, // 1: playhead.gateway.v1.CacheService.Ping:input_type -> playhead.gateway.v1.PingRequest
-	1, // 2: playhead.gateway.v1.CacheService.Read:output_type -> playhead.gateway.v1.ReadResponse
-	4, // 3: playhead.gateway.v1.CacheService.Ping:output_type -> playhead.gateway.v1.PingResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	5, // 2: playhead.gateway.v1.CacheService.ListTitles:input_type -> playhead.gateway.v1.ListTitlesRequest
+	1, // 3: playhead.gateway.v1.CacheService.Read:output_type -> playhead.gateway.v1.ReadResponse
+	4, // 4: playhead.gateway.v1.CacheService.Ping:output_type -> playhead.gateway.v1.PingResponse
+	6, // 5: playhead.gateway.v1.CacheService.ListTitles:output_type -> playhead.gateway.v1.ListTitlesResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -395,7 +591,7 @@ func file_gatewaypb_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gatewaypb_cache_proto_rawDesc), len(file_gatewaypb_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	CacheService_Read_FullMethodName = "/playhead.gateway.v1.CacheService/Read"
-	CacheService_Ping_FullMethodName = "/playhead.gateway.v1.CacheService/Ping"
+	CacheService_Read_FullMethodName       = "/playhead.gateway.v1.CacheService/Read"
+	CacheService_Ping_FullMethodName       = "/playhead.gateway.v1.CacheService/Ping"
+	CacheService_ListTitles_FullMethodName = "/playhead.gateway.v1.CacheService/ListTitles"
 )
 
 // CacheServiceClient is the client API for CacheService service.
@@ -33,6 +34,8 @@ type CacheServiceClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// Ping fails if every Read would.
 	Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*PingResponse, error)
+	// ListTitles returns the receiver's list of all titles: a summary, and then its blocks unless the caller has them.
+	ListTitles(ctx context.Context, in *ListTitlesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTitlesResponse], error)
 }
 
 type cacheServiceClient struct {
@@ -63,6 +66,25 @@ func (c *cacheServiceClient) Ping(ctx context.Context, in *PingRequest, opts ...
 	return out, nil
 }
 
+func (c *cacheServiceClient) ListTitles(ctx context.Context, in *ListTitlesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTitlesResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CacheService_ServiceDesc.Streams[0], CacheService_ListTitles_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListTitlesRequest, ListTitlesResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CacheService_ListTitlesClient = grpc.ServerStreamingClient[ListTitlesResponse]
+
 // CacheServiceServer is the server API for CacheService service.
 // All implementations must embed UnimplementedCacheServiceServer
 // for forward compatibility.
@@ -73,6 +95,8 @@ type CacheServiceServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Ping fails if every Read would.
 	Ping(context.Context, *PingRequest) (*PingResponse, error)
+	// ListTitles returns the receiver's list of all titles: a summary, and then its blocks unless the caller has them.
+	ListTitles(*ListTitlesRequest, grpc.ServerStreamingServer[ListTitlesResponse]) error
 	mustEmbedUnimplementedCacheServiceServer()
 }
 
@@ -88,6 +112,9 @@ func (UnimplementedCacheServiceServer) Read(context.Context, *ReadRequest) (*Rea
 }
 func (UnimplementedCacheServiceServer) Ping(context.Context, *PingRequest) (*PingResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedCacheServiceServer) ListTitles(*ListTitlesRequest, grpc.ServerStreamingServer[ListTitlesResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListTitles not implemented")
 }
 func (UnimplementedCacheServiceServer) mustEmbedUnimplementedCacheServiceServer() {}
 func (UnimplementedCacheServiceServer) testEmbeddedByValue()                      {}
@@ -146,6 +173,17 @@ func _CacheService_Ping_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CacheService_ListTitles_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListTitlesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CacheServiceServer).ListTitles(m, &grpc.GenericServerStream[ListTitlesRequest, ListTitlesResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CacheService_ListTitlesServer = grpc.ServerStreamingServer[ListTitlesResponse]
+
 // CacheService_ServiceDesc is the grpc.ServiceDesc for CacheService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +200,12 @@ var CacheService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _CacheService_Ping_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListTitles",
+			Handler:       _CacheService_ListTitles_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "gatewaypb/cache.proto",
 }

@@ -100,7 +100,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var components sync.WaitGroup
 	defer components.Wait()
 	defer stopComponents()
-	view, group, err := startView(componentContext, &components, n, config)
+	titleIndex := titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8))
+	view, group, err := startView(componentContext, &components, n, config, titleIndex)
 	if err != nil {
 		return err
 	}
@@ -136,8 +137,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
 		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex,
-		TitleIndex: titleindex.New(componentContext, config.Catalog, memory.ReadLimit().FitSize(maxTitleIndexBytes, 8)),
-		Monitor:    monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
+		TitleIndex: titleIndex, Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	}
 	addJobs(componentContext, &api, config.Store, &failures)
 	components.Go(func() { api.Jobs.Run(componentContext) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/peercache"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -14,7 +15,7 @@ import (
 
 // startView runs the view of the store until ctx is done. group is nil unless config.SharesCache.
 func startView(
-	ctx context.Context, components *sync.WaitGroup, n *node.Node, config Config,
+	ctx context.Context, components *sync.WaitGroup, n *node.Node, config Config, titles *titleindex.Index,
 ) (view *storeview.View, group *peercache.Group, _ error) {
 	var watcher *storeclient.Watcher
 	viewConfig := storeview.Config{
@@ -29,8 +30,11 @@ func startView(
 		if err != nil {
 			return nil, nil, fmt.Errorf("--peer-listen: %w", err)
 		}
-		group = peercache.New(peercache.Config{Listener: listener, Transport: n.Transport, Sealer: config.Sealer, Logger: n.Logger})
+		group = peercache.New(peercache.Config{
+			Listener: listener, Transport: n.Transport, Sealer: config.Sealer, Titles: titles, Logger: n.Logger,
+		})
 		viewConfig.Peers = group
+		titles.CopyFrom(group.RequestTitles)
 	}
 	view = storeview.New(viewConfig)
 	if group != nil {

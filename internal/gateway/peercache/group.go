@@ -45,6 +45,7 @@ type Config struct {
 	Transport rpc.Transport
 	// Sealer is nil without segment keys.
 	Sealer storeclient.Sealer
+	Titles TitleList
 	Logger *slog.Logger
 }
 
@@ -62,8 +63,8 @@ type peer struct {
 	schedulerpb.Peer
 	client   gatewaypb.CacheServiceClient
 	isListed atomic.Bool
-	// hasScheduler is the answer to the last ping.
-	hasScheduler atomic.Bool
+	// hasScheduler and hasTitleList are the answer to the last ping.
+	hasScheduler, hasTitleList atomic.Bool
 	// health is nil while the peer owns nothing.
 	health atomic.Pointer[healthyPeriod]
 }
@@ -140,6 +141,7 @@ func (p *peer) sendPing(ctx context.Context) error {
 	}()
 	response, err := p.client.Ping(ctx, &gatewaypb.PingRequest{PeerId: p.ID})
 	p.hasScheduler.Store(response.GetHasScheduler())
+	p.hasTitleList.Store(response.GetHasTitleList())
 	return err
 }
 

@@ -30,7 +30,9 @@ func (s *server) checkCall(peerID uint64) error {
 }
 
 func (s *server) Ping(_ context.Context, request *gatewaypb.PingRequest) (*gatewaypb.PingResponse, error) {
-	return &gatewaypb.PingResponse{HasScheduler: s.group.hasScheduler.Load()}, s.checkCall(request.GetPeerId())
+	return &gatewaypb.PingResponse{
+		HasScheduler: s.group.hasScheduler.Load(), HasTitleList: s.group.config.Titles.HasList(),
+	}, s.checkCall(request.GetPeerId())
 }
 
 func (s *server) Read(ctx context.Context, request *gatewaypb.ReadRequest) (*gatewaypb.ReadResponse, error) {

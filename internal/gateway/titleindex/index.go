@@ -63,6 +63,8 @@ type Page struct {
 
 // Index is safe for concurrent use.
 type Index struct {
+	// lifetime ends the scans.
+	lifetime     context.Context
 	catalog      Catalog
 	allTitles    *snapshot
 	startRefresh func()
@@ -73,7 +75,9 @@ type Index struct {
 
 // New returns an index whose scans end with ctx. maxBytes bounds its list of all titles. A rescan holds up to three such lists.
 func New(ctx context.Context, catalog Catalog, maxBytes int64) *Index {
-	index := &Index{catalog: catalog, listingStartTimes: otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxListingIDs})}
+	index := &Index{
+		lifetime: ctx, catalog: catalog, listingStartTimes: otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxListingIDs}),
+	}
 	index.allTitles = &snapshot{
 		maxBytes: maxBytes, maxRescanWait: maxSearchRescanWait,
 		scanNames: func(previous nameList, addName func(string) error) (bool, error) {

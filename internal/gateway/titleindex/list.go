@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // namesPerRun bounds the names that a listBuilder holds uncompressed.
@@ -34,6 +36,14 @@ func (l nameList) iterateMatches(terms []term, after string) iter.Seq[string] {
 			}
 		}
 	}
+}
+
+func (l nameList) computeDigest() uint64 {
+	digest := xxhash.New()
+	for _, hashed := range l {
+		_, _ = digest.Write(hashed.names)
+	}
+	return digest.Sum64()
 }
 
 func (l nameList) iterateNames(yield func(string) bool) {
@@ -95,6 +105,12 @@ func (b *listBuilder) addName(name string) (byteCount int64) {
 		b.finishRunLocked()
 	}
 	return b.runBytes
+}
+
+func (b *listBuilder) setNameCount(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.nameCount = count
 }
 
 func (b *listBuilder) countNames() int {

@@ -1,6 +1,7 @@
 package titleindex
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -21,7 +22,9 @@ type snapshot struct {
 	// scanNames calls addName for each name, and stops at its first error. previous is the latest list, or nil.
 	// isPartial means that the names of unavailable directories come from previous.
 	scanNames func(previous nameList, addName func(string) error) (isPartial bool, _ error)
-	maxBytes  int64
+	// copyScan, if set, reports whether it has filled current from another gateway.
+	copyScan func(current, previous *scan) bool
+	maxBytes int64
 	// maxRescanWait is the longest wait for a rescan while an outdated list exists.
 	maxRescanWait time.Duration
 
@@ -36,6 +39,7 @@ type scan struct {
 	builder *listBuilder
 	// list is that of an earlier scan if err is set.
 	list               nameList
+	digest             uint64
 	err                error
 	startedAt, endedAt time.Time
 	// duration is at most twice that of the previous scan, so that a hang of the source does not delay the next one.
@@ -44,6 +48,17 @@ type scan struct {
 
 // loadList fails with problem.Busy if ctx ends before the first scan. That scan continues.
 func (s *snapshot) loadList(ctx context.Context) (nameList, error) {
+	finished, err := s.loadScan(ctx)
+	if err != nil {
+		return nil, err
+	} else if finished.list != nil {
+		return finished.list, nil
+	}
+	return nil, finished.err
+}
+
+// loadScan returns the latest scan, which may have failed. Its own error is that of loadList.
+func (s *snapshot) loadScan(ctx context.Context) (*scan, error) {
 	finished, running := s.startScanIf((*scan).isOutdated)
 	hasList := finished != nil && (finished.err == nil || finished.list != nil)
 	if running != nil && (!hasList || finished.duration < s.maxRescanWait) {
@@ -59,10 +74,7 @@ func (s *snapshot) loadList(ctx context.Context) (nameList, error) {
 			return nil, s.newBusyError()
 		}
 	}
-	if finished.list != nil {
-		return finished.list, nil
-	}
-	return nil, finished.err
+	return finished, nil
 }
 
 // loadListSince returns the result of a scan that started after startTime, and never an earlier list. It fails as loadList does.
@@ -102,7 +114,7 @@ func (s *snapshot) startScanIf(isOutdated func(finished *scan) bool) (finished, 
 	defer s.mutex.Unlock()
 	if s.running == nil && (s.finished == nil || isOutdated(s.finished)) {
 		s.running = &scan{done: make(chan struct{}), builder: &listBuilder{runLength: namesPerRun}, startedAt: time.Now()}
-		go s.runScan(s.running, s.finished)
+		go s.runScan(s.running, cmp.Or(s.finished, &scan{}))
 	}
 	return s.finished, s.running
 }
@@ -112,12 +124,19 @@ func (s *scan) isOutdated() bool {
 }
 
 func (s *snapshot) runScan(current, previous *scan) {
-	var previousList nameList
-	if previous != nil {
-		previousList = previous.list
+	if s.copyScan == nil || !s.copyScan(current, previous) {
+		s.scanSource(current, previous)
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current.builder = nil
+	s.finished, s.running = current, nil
+	close(current.done)
+}
+
+func (s *snapshot) scanSource(current, previous *scan) {
 	var isPartial bool
-	isPartial, current.err = s.scanNames(previousList, func(name string) error {
+	isPartial, current.err = s.scanNames(previous.list, func(name string) error {
 		if current.builder.addName(name) > s.maxBytes {
 			return problem.Errorf(problem.Internal, "an index of over %d names exceeds the gateway's limit of %s",
 				current.builder.countNames(), humanize.IBytes(uint64(s.maxBytes)))
@@ -127,16 +146,12 @@ func (s *snapshot) runScan(current, previous *scan) {
 	if current.err == nil {
 		current.list = current.builder.buildList()
 	} else if problem.GetCode(current.err) == problem.SourceUnavailable {
-		current.list = previousList // Stored titles play while the source is unreachable.
+		current.list = previous.list // Stored titles play while the source is unreachable.
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current.builder, current.endedAt, current.duration = nil, time.Now(), time.Since(current.startedAt)
-	if previousList != nil {
+	current.digest, current.endedAt, current.duration = current.list.computeDigest(), time.Now(), time.Since(current.startedAt)
+	if previous.list != nil {
 		current.duration = min(current.duration, 2*previous.duration)
 	} else if isPartial {
 		current.duration = min(current.duration, maxPartialDuration)
 	}
-	s.finished, s.running = current, nil
-	close(current.done)
 }
