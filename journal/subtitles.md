@@ -79,7 +79,7 @@ A factor of 2.2 covers the allowance for full segments, and the measured value f
 | Input | Rule, and why |
 |---|---|
 | A timing line after machine translation | NFKC, no format characters, and any separators. An arrow other than `-->` needs hours and a fraction, because `10:00 - 11:00` is text. A line that still has a full time beside an arrow, or after a counter, refuses the file by its number: it was shown as text |
-| `\N` and `\h` in SubRip | Codes, unless the cue has another backslash, a drive letter or a LaTeX command that starts alike. ffmpeg converts them always, and turns `C:\new` into two lines. A list of common domains and names covers `DOMAIN\Name`, since `FBI\Nand` has the same form |
+| `\N` and `\h` in SubRip | Codes, unless the cue has another backslash, a drive letter or a LaTeX command that starts alike. ffmpeg converts them always, and turns `C:\new` into two lines. [The other cues decide](bugs/backslash-in-subrip-name.md) between `DOMAIN\Name` and `FBI\Nand` |
 | Times that count from the start timecode | Subtracted only if that puts more cues within the title, so a file that fitted before is unchanged. Below 10 minutes, all cues must have been late: one trailing cue would otherwise shift a good file. ffprobe reads the timecode only for such files, so it is no part of other probes |
 | Other formats | A warning by extension. They are not read, since bitmap subtitles would exhaust the limit of 32 MiB |
 

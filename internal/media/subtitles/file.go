@@ -24,18 +24,18 @@ var (
 func ParseFile(text string) ([]Cue, error) {
 	var file *astisub.Subtitles
 	var err error
-	convert := convertSubRipText
+	markup := subRipMarkup
 	switch {
 	case strings.HasPrefix(strings.TrimSpace(text), "WEBVTT"):
 		file, err = parseLines(text, true, astisub.ReadFromWebVTT)
-		convert = convertWebVTTText
+		markup = webVTTMarkup
 	case eventsSection.MatchString(text):
 		events := text[eventsSection.FindStringIndex(text)[0]:]
 		events = formatLine.ReplaceAllStringFunc(events, func(line string) string {
 			return numericField.ReplaceAllString(line, "Name")
 		})
 		file, err = astisub.ReadFromSSAWithOptions(strings.NewReader(events), astisub.SSAOptions{})
-		convert = convertEventText
+		markup = nil
 	default:
 		file, err = parseLines(text, false, astisub.ReadFromSRT)
 	}
@@ -47,9 +47,13 @@ func ParseFile(text string) ([]Cue, error) {
 	if len(file.Items) == 0 {
 		return nil, errors.New("it has no SubRip, WebVTT or SubStation Alpha cue")
 	}
-	var cues []Cue
+	var texts []string
 	for _, item := range file.Items {
-		cues = append(cues, Cue{Start: item.StartAt, End: item.EndAt, Text: convert(joinItemText(item))})
+		texts = append(texts, joinItemText(item))
+	}
+	var cues []Cue
+	for index, text := range convertCues(markup, texts...) {
+		cues = append(cues, Cue{Start: file.Items[index].StartAt, End: file.Items[index].EndAt, Text: text})
 	}
 	slices.SortStableFunc(cues, func(a, b Cue) int { return cmp.Compare(a.Start, b.Start) })
 	return cues, nil

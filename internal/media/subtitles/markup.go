@@ -28,10 +28,9 @@ var (
 	// codeReplacer converts the codes of SubStation Alpha that converters leave in other formats. `\n` is too common as text.
 	codeReplacer = strings.NewReplacer(`\N`, "\n", `\h`, "\u00a0", `\{`, "&#123;", `\}`, "&#125;")
 	// literalBackslash matches the signs of a Windows path, of LaTeX or of source code, in which backslashes are text.
-	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)` +
-		// An account or a relative path. Each of the names is no word without its first letter.
-		`|\b(?:DOMAIN|WORKGROUP|CORP|CONTOSO|BUILTIN|AzureAD|HKLM|HKCU|HKEY_\w+)\\[Nh][a-z]` +
-		`|\w\\(?:N(?:ames?|AMES?|etworks?|ews?|otes?|ancy|icole)|h(?:ome|elp|osts|tml|istory))\b`)
+	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|\pL{2}\\h\p{Ll}|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)`)
+	// ambiguousCode matches a code that can also be the separator of an account or a relative path: `FBI\Nand`, `ACME\Nina`.
+	ambiguousCode = regexp.MustCompile(`[\pL\pN]\\N(?:\p{Ll}|\p{Lu}{2})`)
 
 	// overrideCodes matches an escaped brace, and the override blocks of an event, with the vector drawing that one can start.
 	overrideCodes = regexp.MustCompile(`\\[{}]|\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
@@ -69,16 +68,37 @@ func convertEventText(text string) string {
 	}), subRipMarkup)
 }
 
-func convertSubRipText(text string) string { return convertText(replaceCodes(text), subRipMarkup) }
-
-func convertWebVTTText(text string) string { return convertText(replaceCodes(text), webVTTMarkup) }
-
-// replaceCodes applies codeReplacer, unless the backslashes of text are literal.
-func replaceCodes(text string) string {
-	if !strings.Contains(text, `\`) || literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, "")) {
-		return text
+// convertCues converts the texts of one track in place. markup is subRipMarkup, webVTTMarkup, or nil for SubStation Alpha.
+func convertCues(markup *regexp.Regexp, texts ...string) []string {
+	if markup != nil {
+		replaceCodes(texts)
 	}
-	return codeReplacer.Replace(text)
+	for index, text := range texts {
+		if markup == nil {
+			texts[index] = convertEventText(text)
+		} else {
+			texts[index] = convertText(text, markup)
+		}
+	}
+	return texts
+}
+
+// replaceCodes applies codeReplacer to those cues of one track whose backslashes are not literal. An ambiguousCode is literal
+// if the cues show that their writer did not use codes: one has a real line break, and none has an unambiguous code.
+func replaceCodes(texts []string) {
+	hasLineBreak, hasCode := false, false
+	isLiteral := func(text string) bool {
+		return !strings.Contains(text, `\`) || literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, ""))
+	}
+	for _, text := range texts {
+		hasLineBreak = hasLineBreak || strings.Contains(strings.TrimSpace(text), "\n")
+		hasCode = hasCode || !isLiteral(text) && strings.Contains(ambiguousCode.ReplaceAllString(text, ""), `\`)
+	}
+	for index, text := range texts {
+		if !isLiteral(text) && (hasCode || !hasLineBreak || !ambiguousCode.MatchString(text)) {
+			texts[index] = codeReplacer.Replace(text)
+		}
+	}
 }
 
 // convertText keeps bold, italic and underline, removes the other matches of markup and blank lines, and escapes the rest.

@@ -26,7 +26,7 @@ func IsSupportedCodec(codec string) bool {
 
 // DecodePacket returns the Cue.Text of an embedded subtitle packet. codec is probe.Stream.Codec.
 func DecodePacket(codec string, packet []byte) (text string, err error) {
-	convert := convertSubRipText
+	markup := subRipMarkup
 	switch codec {
 	case "mov_text":
 		if len(packet) < 2 {
@@ -36,19 +36,19 @@ func DecodePacket(codec string, packet []byte) (text string, err error) {
 		packet = addStyleTags(packet[2:end], findStyleRecords(packet[end:]))
 	case "ass", "ssa":
 		const leadingFieldCount = 8
-		packet, convert = skipFields(packet, ",", leadingFieldCount), convertEventText
+		packet, markup = skipFields(packet, ",", leadingFieldCount), nil
 	case "webvtt":
-		packet, convert = skipFields(packet, "\n", 2), convertWebVTTText // The identifier and the settings come first.
+		packet, markup = skipFields(packet, "\n", 2), webVTTMarkup // The identifier and the settings come first.
 	case CodecText:
-		convert = convertWebVTTText
+		markup = webVTTMarkup
 	case "wvtt":
-		convert = convertWebVTTText
+		markup = webVTTMarkup
 		if packet, err = joinCueBoxes(packet); err != nil {
 			return "", err
 		}
 	}
 	text, err = decodeUnicode(packet)
-	return convert(text), err
+	return convertCues(markup, text)[0], err
 }
 
 // DecodeLegacyPacket is DecodePacket for a packet that is not UTF-8, because it has other bytes after a terminator, or

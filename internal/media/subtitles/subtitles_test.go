@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -329,7 +330,7 @@ func TestSubRipConvertsTheCodesOfSubStationAlpha(t *testing.T) {
 		"GOOD\n\\h\\h\\hEVERYONE": "GOOD\nEVERYONE", `{\an8}one\Ntwo`: "one\ntwo", `100\hkm`: "100\u00a0km", `\h\hat home`: "at home",
 		`JOHN:\NHello`: "JOHN:\nHello", `Q:\NWhy?`: "Q:\nWhy?", `the set \{1, 2\}`: "the set {1, 2}",
 		`C:\home\Notes`: `C:\home\Notes`, `\\host\home`: `\\host\home`, `E = \hbar w`: `E = \hbar w`, `x \in \N`: `x \in \N`,
-		`type DOMAIN\Name`: `type DOMAIN\Name`, `CORP\hsmith`: `CORP\hsmith`, `Documents\Notes`: `Documents\Notes`,
+		`CORP\hsmith`: `CORP\hsmith`, `acme\hans`: `acme\hans`,
 		`the FBI\Nand me`: "the FBI\nand me", `PUBLIC DOMAIN\NAND MORE`: "PUBLIC DOMAIN\nAND MORE", `my\NName`: "my\nName",
 	} {
 		cues, err := ParseFile(formatCues(text, 1))
@@ -342,6 +343,33 @@ func TestSubRipConvertsTheCodesOfSubStationAlpha(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, cues[0].Text, "WebVTT")
 	}
+}
+
+func TestOtherCuesDecideWhetherABackslashInANameIsText(t *testing.T) {
+	for name, converted := range map[string]string{
+		`type DOMAIN\Name`: "type DOMAIN\name", `Documents\Notes`: "Documents\notes",
+		`ACME\Nina`: "ACME\nina", `lab7\NORA`: "lab7\nORA", `the FBI\Nand me`: "the FBI\nand me",
+	} {
+		for otherCue, expected := range map[string]string{"two\nlines": name, "two\nlines,\\Nor three": converted} {
+			cues, err := ParseFile(formatCues(name, 1) + formatCues(otherCue, 1))
+			require.NoError(t, err)
+			require.Equal(t, expected, cues[0].Text)
+		}
+		packetText, err := DecodePacket("subrip", []byte("log in as\n"+name))
+		require.NoError(t, err)
+		require.Equal(t, "log in as\n"+name, packetText)
+	}
+}
+
+// The same cue is a converted line break in `FBI\Nand`.
+func TestBackslashInANameWithoutOtherEvidenceIsText(t *testing.T) {
+	text, err := DecodePacket("subrip", []byte(`ACME\Nina`))
+	require.NoError(t, err)
+	var symptom error
+	if text != `ACME\Nina` {
+		symptom = fmt.Errorf("the text is %q", text)
+	}
+	knownbug.Expect(t, symptom)
 }
 
 func TestIrregularTimingLineStartsACue(t *testing.T) {
