@@ -16,7 +16,7 @@ within a packet, so no sample exceeds -1 dBFS. A job decodes 8 more packets (171
 for mono streams; limited tracks take that path, which costs a second process and delays a run's first segment until the run is decoded.
 
 It applies to mixes by `Audio.Gains` whose sum can exceed 1, and to plain PCM, FLAC and ALAC with a declared surround layout, since muxers write "7.1" for any eight channels.
-Lossy and disc surround keeps ffmpeg's scaled downmix: its layout is real, and those titles keep their versions. `Audio.IsLimited` shows the change in the probe.
+Lossy and disc surround keeps ffmpeg's scaled downmix: its layout is real, and those titles keep their versions, unless [only two channels are used](bugs/stereo-in-surround-is-quiet.md). `Audio.IsLimited` shows the change in the probe.
 
 The cost: a master that repeats its programme on several pairs is louder than before, up to the limiter. `TestMasterKeepsItsLevelAndDoesNotClip` checks the level, the peak, the
 absence of clipping and the equality of one job and two, with a burst on all other channels across a boundary.

@@ -41,6 +41,5 @@ The median of the first intervals decides now.
 
 ## Left as it is
 
-- Stereo in 8 channels of AAC is 10.7 dB too quiet, and in 6 of DVD LPCM 7.7 dB. Their layouts are those of ordinary films, whose versions must stay.
-- `\N` after an unlisted domain, before an unlisted name, is still a line break. Nothing in a cue tells it from `FBI\Nand`.
+- Two faults were left at first: [stereo in lossy surround](bugs/stereo-in-surround-is-quiet.md) and [a backslash in a name](bugs/backslash-in-subrip-name.md).
 - H.264 samples with only an SEI message raise the rate. That repeats frames, and loses none.

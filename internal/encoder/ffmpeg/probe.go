@@ -195,6 +195,8 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 			return nil, err
 		} else if err := p.checkVideoFrames(ctx); err != nil {
 			return nil, err
+		} else if err := p.detectUnusedChannels(ctx); err != nil {
+			return nil, err
 		}
 	}
 	tracks, err := listMediaTracks(p.data.Description, p.usesBFrames)

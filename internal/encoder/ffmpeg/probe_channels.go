@@ -1,0 +1,89 @@
+package ffmpeg
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+	"github.com/dimora/playhead/internal/media"
+)
+
+const (
+	// maxSilentSample is -66 dBFS in 16 bits, which is above dither and the noise of lossy codecs.
+	maxSilentSample = 16
+	// minAudibleSample is -40 dBFS.
+	minAudibleSample = 328
+	// A source that is not read whole is judged by channelSampleCount evenly spaced ranges of channelSampleSeconds.
+	channelSampleCount, channelSampleSeconds = 6, 5
+	channelProbeConcurrency                  = 4
+)
+
+var errSurroundSample = errors.New("a channel after the first two is not silent")
+
+// detectUnusedChannels sets Audio.IsLimited of each surround stream in which only left and right carry sound, since the
+// scaled downmix would attenuate them. If an unsampled range uses other channels, the limiter keeps it from clipping.
+func (p *titleProbe) detectUnusedChannels(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(channelProbeConcurrency)
+	for _, audio := range p.data.Description.Audio {
+		if audio.ChannelCount > 2 && audio.Gains == nil && !audio.IsLimited {
+			group.Go(func() (err error) {
+				audio.IsLimited, err = p.carriesOnlyStereo(ctx, audio)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// carriesOnlyStereo stops at the first sound in another channel, which in most films is within the first seconds.
+func (p *titleProbe) carriesOnlyStereo(ctx context.Context, audio *media.Audio) (isAudible bool, _ error) {
+	description, rangeOptions := p.data.Description, [][]string{nil}
+	if !p.readsEveryPacket && !p.isSmall() {
+		rangeOptions = [][]string{{"-t", fmt.Sprint(channelSampleSeconds)}}
+		for index := 1; index < channelSampleCount; index++ {
+			start := audio.Start - description.Start + (audio.End-audio.Start)/channelSampleCount*time.Duration(index)
+			rangeOptions = append(rangeOptions, append([]string{"-ss", fmt.Sprintf("%f", start.Seconds())}, rangeOptions[0]...))
+		}
+	}
+	for _, options := range rangeOptions {
+		command := process.Command{Source: p.source, Arguments: slices.Concat(
+			options, description.ListLateStreamArguments(&audio.Stream), sourceproxy.ListInputArguments(), []string{
+				"-map", "0:" + description.FormatSelector(&audio.Stream), "-ac", strconv.Itoa(audio.ChannelCount), "-f", "s16le", "pipe:1",
+			})}
+		err := p.runner.Run(ctx, command, func(output io.Reader) error {
+			for buffer := make([]byte, 2*4096*audio.ChannelCount); ; {
+				byteCount, err := io.ReadFull(output, buffer)
+				for index := range byteCount / 2 {
+					sample := int(int16(binary.LittleEndian.Uint16(buffer[2*index:])))
+					if magnitude := max(sample, -sample); magnitude > maxSilentSample && index%audio.ChannelCount >= 2 {
+						return errSurroundSample
+					} else if magnitude >= minAudibleSample {
+						isAudible = true
+					}
+				}
+				if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+			}
+		})
+		if errors.Is(err, errSurroundSample) {
+			return false, nil
+		} else if err := reader.IgnoreDamage(err); err != nil {
+			return false, err
+		}
+	}
+	return isAudible, nil
+}
