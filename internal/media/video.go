@@ -92,7 +92,7 @@ type Video struct {
 	HasSampledTimes bool `json:",omitempty" output:"-"`
 	// StartsFast means that the first frames have a rate from which frames can be dropped.
 	StartsFast bool `json:",omitempty" output:"-"`
-	// NALLengthSize is the size of the length prefix of H.264 NAL units, or 0.
+	// NALLengthSize is the size of the length prefix of NAL units, or 0. For HEVC, it is set only if it is below 4.
 	NALLengthSize int
 	// PixelFormat is that of the first frames, such as "yuv420p".
 	PixelFormat string

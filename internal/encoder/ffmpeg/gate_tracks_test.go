@@ -1,11 +1,13 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -89,4 +91,41 @@ func TestSilenceAfterShortMatroskaAudioWithoutATagNeedsEveryPacket(t *testing.T)
 	require.Equal(t, title.Manifest.Duration, scans.waits[0].Until)
 	require.Less(t, slices.Max(decodeSamples(t, file)), float32(0.01))
 	requireRefusal(t, title.loseMiddleChunk(), firstAudioTrack, 190)
+}
+
+// removeSubtitleCuePoint assigns the first cue point of the Matroska track 2 to a track that does not exist.
+func removeSubtitleCuePoint(t *testing.T, content []byte) []byte {
+	const cuesID, cueTrack = "\x1C\x53\xBB\x6B", "\xF7\x81\x02"
+	cues := content[bytes.LastIndex(content, []byte(cuesID)):]
+	require.Contains(t, string(cues), cueTrack)
+	cues[bytes.Index(cues, []byte(cueTrack))+len(cueTrack)-1] = 9
+	return content
+}
+
+func TestLongSubtitleWithoutACuePointAmongIndexedOnes(t *testing.T) {
+	t.Parallel()
+	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
+	text := writeTemporaryFile(t, "a.srt",
+		[]byte("1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"))
+	small := writeTemporaryFile(t, "small.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=64x64:r=5:d=12 -g 5"))
+	// The video has 11.5 MB for each second.
+	large := writeTemporaryFile(t, "large.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=25:d=12 -c:v rawvideo"))
+	for name, content := range map[string][]byte{
+		"small, ffmpeg":         generateFile(t, "mkv", "-i %s -i %s -c copy", small, text),
+		"small, mkvmerge":       mergeMatroska(t, "%s %s", small, text),
+		"large, with a count":   mergeMatroska(t, "%s %s", large, text),
+		"large, without counts": mergeMatroska(t, "--disable-track-statistics-tags %s %s", large, text),
+	} {
+		assert.Contains(t, probeTitle(t, removeSubtitleCuePoint(t, content)).playCues(t, 4), longCue, name)
+	}
+	remuxed := generateFile(t, "mkv", "-i %s -i %s -c copy", large, text)
+	indexed := newTestTitle(t, removeSubtitleCuePoint(t, bytes.Clone(remuxed))).indexSource(t)
+	assert.Contains(t, indexed.playCues(t, 4), longCue, "large, ffmpeg, indexed")
+
+	for _, content := range [][]byte{mergeMatroska(t, "%s %s", large, text), remuxed} {
+		file, scans, err := probeTitle(t, content).buildSegment(t, firstSubtitleTrack, 4)
+		require.NoError(t, err)
+		require.Contains(t, string(file), longCue)
+		require.Empty(t, scans.started, "every subtitle has a cue point")
+	}
 }

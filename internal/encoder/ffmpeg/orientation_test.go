@@ -202,3 +202,20 @@ func TestReorderedAVIWithOrientationMessagesPlays(t *testing.T) {
 	_, err := title.encodeRun(t, segment.Track360p, 0, 1)
 	expectSymptom(t, reader.IsDamage(err), "segment 0 is refused: %v", err)
 }
+
+func TestOrientationMessagesWithShortNALLengths(t *testing.T) {
+	t.Parallel()
+	for codec, parameters := range map[string]string{"h264": "bframes=0", "hevc": "log-level=none:pools=1:bframes=0"} {
+		source := orientedSource{codec, "mp4", parameters, 100, map[int]orientationMessage{30: halfTurnMessage, 70: leftTurnMessage}}
+		content := source.generateSource(t)
+		shortenNALLengths(t, content)
+		remuxed := generateFile(t, "mkv", "-i %s -c copy", writeTemporaryFile(t, "source.mp4", content))
+		for extension, content := range map[string][]byte{"mp4": content, "mkv": remuxed} {
+			t.Run(codec+"_"+extension, func(t *testing.T) {
+				t.Parallel()
+				title := probeTitle(t, content)
+				source.requireOrientations(t, title.encodeTrack(t, segment.Track360p, 1), &title.Manifest.Tracks[0])
+			})
+		}
+	}
+}

@@ -37,7 +37,7 @@ func InferPacketFormat(description *media.Description) PacketFormat {
 	format := PacketFormat{Codec: description.Video.Codec, LengthSize: description.Video.NALLengthSize}
 	prefixedFormats := []string{media.FormatMP4, media.FormatMatroska, media.FormatFLV}
 	if format.Codec == "hevc" && slices.Contains(prefixedFormats, description.Format) {
-		format.LengthSize = h264.LengthSize
+		format.LengthSize = cmp.Or(format.LengthSize, h264.LengthSize)
 	}
 	return format
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/h264"
+	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -50,6 +52,11 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 		}
 		s.Description.Video.StartsWithinRefresh = gradualRecoveryPoint.Match(keyframe)
 	}
+	if report.Codec == "hevc" && container.InferPacketFormat(s.Description).LengthSize > 0 {
+		if err := s.readHEVCLengthSize(ctx); err != nil {
+			return err
+		}
+	}
 	if s.mayHideContainerColors() {
 		if err := s.readContainerColors(ctx); err != nil {
 			return err
@@ -69,6 +76,26 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 		return s.checkLaterTimestampOrder(ctx)
 	} else if duration := measureSlideDuration(report); duration > 0 {
 		return s.checkTimestampOrder(ctx, duration)
+	}
+	return nil
+}
+
+// readHEVCLengthSize sets media.Video.NALLengthSize, which ffprobe reports only for H.264.
+func (s Scanner) readHEVCLengthSize(ctx context.Context) error {
+	video := s.Description.Video
+	arguments := []string{
+		"-of", "json", "-select_streams", s.Description.FormatSelector(&video.Stream), "-show_data", "-show_entries", "stream=extradata",
+	}
+	if s.Description.Format != media.FormatFLV { // FLV has no header.
+		arguments = append(arguments, "-nofind_stream_info")
+	}
+	head, err := readReport(ctx, s.Runner, newCommand(s.Source, arguments...))
+	if err != nil || len(head.Streams) == 0 {
+		return err
+	}
+	stream := inheritance.ParseStream(video.Codec, decodeHexDump(head.Streams[0].ConfigurationDump))
+	if stream != nil && stream.LengthSize < h264.LengthSize {
+		video.NALLengthSize = stream.LengthSize
 	}
 	return nil
 }

@@ -46,9 +46,9 @@ type packetReport struct {
 	HexDump string   `json:"data"`
 }
 
-func (r *packetReport) decodeHexDump() (data []byte) {
+func decodeHexDump(dump string) (data []byte) {
 	const firstColumn, endColumn = len("00000000: "), len("00000000: ") + 8*len("0000 ")
-	for line := range strings.Lines(r.HexDump) {
+	for line := range strings.Lines(dump) {
 		if len(line) > endColumn {
 			data, _ = hex.AppendDecode(data, []byte(strings.ReplaceAll(line[firstColumn:endColumn], " ", "")))
 		}
@@ -85,7 +85,7 @@ func scanPackets(
 			} else if packet.PTS != nil {
 				instant = time.Duration(*packet.PTS)
 			}
-			visit(packet.decodeHexDump(), instant, strings.HasPrefix(packet.Flags, "K"))
+			visit(decodeHexDump(packet.HexDump), instant, strings.HasPrefix(packet.Flags, "K"))
 		}
 		if _, readErr := io.Copy(io.Discard, output); readErr != nil || err == nil {
 			return readErr

@@ -57,6 +57,8 @@ type streamReport struct {
 	ColorTransfer     string `json:"color_transfer"`
 
 	SideData []sideDataReport `json:"side_data_list"`
+	// ConfigurationDump needs -show_data.
+	ConfigurationDump string `json:"extradata"`
 
 	// packets and frames are the first ones of the stream.
 	packets, frames []entryReport

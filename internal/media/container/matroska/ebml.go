@@ -21,6 +21,7 @@ const (
 	idSeekPosition         = 0x53AC
 	idInfo                 = 0x1549A966
 	idTimestampScale       = 0x2AD7B1
+	idMuxingApp            = 0x4D80
 	idTracks               = 0x1654AE6B
 	idTrackEntry           = 0xAE
 	idTrackNumber          = 0xD7

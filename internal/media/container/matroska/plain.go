@@ -3,6 +3,7 @@ package matroska
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -81,6 +82,19 @@ func (m *Metadata) DescribePlainFile(reader *container.Reader) *media.PlainFile 
 	return file
 }
 
+// listTrackTags returns the tags of the track with the TrackEntry entry, by name.
+func (m *Metadata) listTrackTags(entry element) map[string]string {
+	tags := map[string]string{}
+	for tag := range m.elements[idTags].listChildren(idTag) {
+		for simple := range tag.listChildren(idSimpleTag) {
+			if tag.findChild(idTargets).getInteger(idTagTrackUID) == entry.getInteger(idTrackUID) {
+				tags[simple.getText(idTagName)] = simple.getText(idTagString)
+			}
+		}
+	}
+	return tags
+}
+
 func (m *Metadata) describePlainTrack(entry element) media.PlainTrack {
 	track := media.PlainTrack{
 		Timescale: plainTimescale, FrameDuration: time.Duration(entry.getInteger(idDefaultDuration)),
@@ -92,13 +106,7 @@ func (m *Metadata) describePlainTrack(entry element) media.PlainTrack {
 			track.Disposition[name] = int(entry.getInteger(id))
 		}
 	}
-	for tag := range m.elements[idTags].listChildren(idTag) {
-		for simple := range tag.listChildren(idSimpleTag) {
-			if tag.findChild(idTargets).getInteger(idTagTrackUID) == entry.getInteger(idTrackUID) {
-				track.Tags[simple.getText(idTagName)] = simple.getText(idTagString)
-			}
-		}
-	}
+	maps.Copy(track.Tags, m.listTrackTags(entry))
 	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(entry.findChild(idCodecConfiguration)))
 	if err == nil && entry.getText(idCodecID) == "A_AAC" {
 		track.AAC = configuration

@@ -3,6 +3,7 @@ package matroska
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -88,12 +89,15 @@ type Findings struct {
 	LongCues map[int][]container.Sample
 	// DisplacedStreams lists the audio whose blocks lie far from those of the other tracks with the same time.
 	DisplacedStreams []int
+	// subtitles holds every subtitle block, if the survey has had all blocks of the source.
+	subtitles map[int][]container.Sample
 }
 
 // Survey collects Findings from consecutive blocks.
 type Survey struct {
 	maxDistance int64
-	// subtitles holds the blocks of each track with AwaitsLongCues.
+	tracks      map[int]Track
+	// subtitles holds the blocks of each subtitle track.
 	subtitles map[int][]container.Sample
 	// Each checkpoint has the highest timestamp before its offset, and so has latest.
 	checkpoints []container.Sample
@@ -111,9 +115,11 @@ type audioPosition struct {
 
 // NewSurvey returns a Survey of the streams of description.
 func (i *Index) NewSurvey(description *media.Description) *Survey {
-	s := &Survey{maxDistance: i.Timescale.ConvertToTicks(media.MaxInterleaveError), subtitles: map[int][]container.Sample{}}
+	s := &Survey{
+		maxDistance: i.Timescale.ConvertToTicks(media.MaxInterleaveError), tracks: i.Tracks, subtitles: map[int][]container.Sample{},
+	}
 	for streamIndex, track := range i.Tracks {
-		if track.Subtitles.AwaitsLongCues {
+		if track.Subtitles.AwaitsLongCues || track.Subtitles.CuePage != nil {
 			s.subtitles[streamIndex] = nil
 		}
 	}
@@ -149,7 +155,13 @@ func (s *Survey) AddBlock(streamIndex int, sample container.Sample) {
 // has had all blocks of the source, they include those that the other blocks could confirm.
 func (s *Survey) TakeFindings(hasAllBlocks bool) (findings Findings) {
 	checkpoints := append(slices.Clip(s.checkpoints), s.latest)
+	if hasAllBlocks {
+		findings.subtitles = maps.Clone(s.subtitles)
+	}
 	for streamIndex, blocks := range s.subtitles {
+		if s.subtitles[streamIndex] = nil; !s.tracks[streamIndex].Subtitles.AwaitsLongCues {
+			continue
+		}
 		for _, block := range blocks {
 			// A search backwards from the end of the block must reach it.
 			index, _ := slices.BinarySearchFunc(checkpoints, block.PTS+block.Duration,
@@ -162,7 +174,6 @@ func (s *Survey) TakeFindings(hasAllBlocks bool) (findings Findings) {
 				findings.LongCues[streamIndex] = append(findings.LongCues[streamIndex], block)
 			}
 		}
-		s.subtitles[streamIndex] = nil
 	}
 	for _, audio := range s.audio {
 		if audio.hasDistantBlock && (audio.hasLongGap || !hasAllBlocks) {
@@ -200,7 +211,9 @@ func (i *Index) Complete(
 	})
 	i.AddFindings(findings)
 	for streamIndex, track := range i.Tracks {
-		track.Subtitles.AwaitsLongCues = false
+		if track.Subtitles.AwaitsLongCues = false; track.Subtitles.CuePage != nil && err == nil {
+			track.Subtitles.LongCues, err = i.listUnindexedSubtitles(loadPage, track.Subtitles, findings.subtitles[streamIndex])
+		}
 		i.Tracks[streamIndex] = track
 	}
 	return err

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -30,9 +32,9 @@ const (
 
 // SubtitleTrack holds what is needed to read subtitle blocks without ffmpeg.
 type SubtitleTrack struct {
-	// CuePage holds the time, duration and cluster offset of each block. It is nil if the muxer has indexed no duration.
+	// CuePage holds the time, duration and cluster offset of each block. It is nil unless the muxer has indexed all.
 	CuePage *uint32 `output:"-"`
-	// LongCues holds the blocks that a search without CuePage would miss, unless AwaitsLongCues: see Findings.
+	// LongCues holds the blocks that a search would miss, unless AwaitsLongCues: see Findings.
 	LongCues       []container.Sample `json:",omitempty"`
 	AwaitsLongCues bool               `json:",omitempty" output:"-"`
 	// Compression is the ContentCompression element, or nil.
@@ -44,9 +46,7 @@ func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pa
 	if bytes.HasPrefix(entry.findChild(idCodecID), []byte("S_TEXT/WEBVTT")) {
 		stream.Codec = subtitles.CodecText
 	}
-	page := m.encodeCues(entry.getInteger(idTrackNumber))
-	cues := slices.Collect(container.DecodeSamples(page))
-	if slices.ContainsFunc(cues, func(cue container.Sample) bool { return cue.Duration > 0 }) {
+	if page := m.encodeCues(entry.getInteger(idTrackNumber)); m.indexesEverySubtitle(entry, page) {
 		track.CuePage = new(pages.AddPages(page))
 	}
 	const blockScope = 1
@@ -63,6 +63,29 @@ func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pa
 		track.Compression = compression
 	}
 	return track
+}
+
+// indexesEverySubtitle reports whether page has a cue point with a duration for each block of the track with the TrackEntry entry.
+// The format does not require that. ffmpeg always writes them, and the statistics of other muxers state the number of blocks.
+func (m *Metadata) indexesEverySubtitle(entry element, page []byte) bool {
+	cues := slices.DeleteFunc(slices.Collect(container.DecodeSamples(page)),
+		func(cue container.Sample) bool { return cue.Duration == 0 })
+	return len(cues) > 0 && (strings.HasPrefix(m.elements[idInfo].getText(idMuxingApp), "Lavf") ||
+		m.listTrackTags(entry)["NUMBER_OF_FRAMES"] == strconv.Itoa(len(cues)))
+}
+
+// listUnindexedSubtitles returns those of blocks that outlast every cue point of their time in the CuePage of track.
+func (i *Index) listUnindexedSubtitles(
+	loadPage container.PageLoader, track SubtitleTrack, blocks []container.Sample,
+) ([]container.Sample, error) {
+	page, err := loadPage(*track.CuePage)
+	durations := map[int64]int64{}
+	for cue := range container.DecodeSamples(page) {
+		durations[cue.PTS] = max(durations[cue.PTS], cue.Duration)
+	}
+	return slices.DeleteFunc(blocks, func(block container.Sample) bool {
+		return block.Duration <= durations[block.PTS]+i.Timescale.ConvertToTicks(subtitleMargin/2)
+	}), err
 }
 
 func (t SubtitleTrack) decompressPayload(payload []byte) (packet []byte, err error) {
@@ -106,10 +129,10 @@ func (i *Index) findSubtitleExcerpt(
 		if isComplete, err = search.addUnindexedBlocks(offset); !isComplete && i.OnSearchLimit != nil {
 			i.OnSearchLimit(timeRange)
 		}
-		for _, cue := range track.Subtitles.LongCues {
-			if cue.PTS <= search.end && cue.PTS+cue.Duration > search.start {
-				search.samples = append(search.samples, cue)
-			}
+	}
+	for _, cue := range track.Subtitles.LongCues {
+		if cue.PTS <= search.end && cue.PTS+cue.Duration > search.start {
+			search.samples = append(search.samples, cue)
 		}
 	}
 	slices.SortFunc(search.samples, func(a, b container.Sample) int { return cmp.Compare(a.Offset, b.Offset) })
@@ -155,24 +178,11 @@ func (s *subtitleSearch) addBlocksUntil(offset, end int64, isPending func(contai
 	})
 }
 
-// addIndexedBlocks adds the blocks whose cue points in page last beyond s.start, and those after the cluster at offset,
-// since a muxer need not index all. Cue points can lack durations, so it also adds the latest block without one.
+// addIndexedBlocks adds the blocks after the cluster at offset, and those whose cue points in page last beyond s.start.
 func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
-	var needed []container.Sample
-	var latest container.Sample
-	for cue := range container.DecodeSamples(page) {
-		if cue.PTS <= s.end && cue.PTS+cue.Duration > s.start {
-			needed = append(needed, cue)
-		} else if cue.PTS <= s.start {
-			latest = cue
-		}
-	}
-	if latest.Offset > 0 && latest.Duration == 0 {
-		needed = append(needed, latest)
-	}
 	err := s.addBlocksUntil(offset, s.end, func(container.Sample) bool { return false })
-	for _, cue := range needed {
-		if err == nil && !s.knownTimes[cue.PTS] {
+	for cue := range container.DecodeSamples(page) {
+		if err == nil && cue.PTS <= s.end && cue.PTS+cue.Duration > s.start && !s.knownTimes[cue.PTS] {
 			err = s.addBlocksUntil(cue.Offset, cue.PTS, func(sample container.Sample) bool {
 				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < container.SearchBytes
 			})
