@@ -39,10 +39,18 @@ The probes of 103 MB of FLV and 111 MB of MPEG-TS read about the whole file, as 
 - That a mean squared error of 135 showed wrong frames. It was the conversion of untagged video to BT.709, and an unspliced file had it too.
 - That portable manifests had a read ratio of 3 to 4. A second cluster was reading from the same server.
 
+## Found by reading the code
+
+Both faults reproduced in a Go test, at any size of the source.
+
+| Fault | Cause | Fix, and the option not taken |
+|---|---|---|
+| A long Matroska subtitle without a cue point was missing, if others had one | One cue point with a duration counted as an index of all | The cue points count only if ffmpeg wrote them, or `NUMBER_OF_FRAMES` equals their number. A complete probe compares them with the blocks. Trusting no muxer would make each seek in a large title scan every earlier packet. So an edited file of ffmpeg over 64 MiB still needs its index pass |
+| HEVC with 2-byte NAL lengths ignored orientation messages | ffprobe reports `nal_length_size` only for H.264, and HEVC was parsed with 4 | The probe reads the size from the configuration record. It stores only sizes below 4, so other titles keep their version |
+
 ## Not tested
 
-Subtitles whose cue points index only some blocks, orientation messages in HEVC with short lengths, and Annex B packets in MP4 or Matroska.
-By their code, the first two can still be missed. That the segment keys open no digest record was checked only by reading `digestrecord.go`.
+Annex B packets in MP4 or Matroska were not tested. That the segment keys open no digest record was checked only by reading `digestrecord.go`.
 
 ## Replaced tests
 
