@@ -55,7 +55,9 @@ func (g *listingGateway) searchTitles(ctx context.Context, text string) ([]strin
 }
 
 // startGateway returns once the new gateway and others reach each other.
-func startGateway(t *testing.T, id uint64, titleCount *atomic.Int64, latency time.Duration, others ...*listingGateway) *listingGateway {
+func startGateway(
+	t *testing.T, id uint64, titleCount *atomic.Int64, latency time.Duration, others ...*listingGateway,
+) *listingGateway {
 	ctx, stop := context.WithCancel(t.Context())
 	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -65,7 +67,7 @@ func startGateway(t *testing.T, id uint64, titleCount *atomic.Int64, latency tim
 	started.group.self.ID = id
 	started.index.CopyFrom(started.group.RequestTitles)
 	go func() { _ = started.group.Run(ctx, sharingCache{}) }()
-	all, peers := append(others, started), []schedulerpb.Peer(nil)
+	all, peers := append([]*listingGateway{started}, others...), []schedulerpb.Peer(nil)
 	for _, gateway := range all {
 		peers = append(peers, gateway.group.GetSelf())
 	}
