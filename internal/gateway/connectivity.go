@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	isolationCheckCount = 3
 	// maxDisagreementCount checks allow for a node that notices an outage later, or its end earlier.
 	maxDisagreementCount = 8
+	// peerMemoryCount checks cover the time by which the loss of other gateways can be noticed before that of the store.
+	peerMemoryCount = 30
 )
 
 // connectivity detects that the gateway is cut off from one role. Its viewers are then better served by another gateway.
@@ -47,12 +50,13 @@ func startContacts(
 	ctx context.Context, components *sync.WaitGroup, store httpapi.Store, schedulers schedulerStates,
 	workers *workerclient.Pool, group *peercache.Group,
 ) httpapi.Contacts {
-	exchangeContact := func(bool) bool { return false }
+	exchangeContact, countPeers := func(bool) bool { return false }, func() int64 { return 0 }
 	if group != nil {
-		exchangeContact = group.ExchangeSchedulerContact
+		exchangeContact, countPeers = group.ExchangeSchedulerContact, group.CountAnsweringPeers
 	}
 	return httpapi.Contacts{
-		GetClusterContext:   startConnectivity(ctx, components, httpapi.ErrIsolated, newReachabilityCheck(ctx, store, schedulers)),
+		GetClusterContext: startConnectivity(ctx, components, httpapi.ErrIsolated,
+			newReachabilityCheck(ctx, store, schedulers, countPeers)),
 		GetSchedulerContext: startConnectivity(ctx, components, httpapi.ErrNoScheduler, schedulers.HasReachableScheduler),
 		GetSchedulerLinkContext: startConnectivity(ctx, components, httpapi.ErrNoScheduler,
 			newSchedulerLinkCheck(schedulers, exchangeContact)),
@@ -104,14 +108,24 @@ type schedulerStates interface {
 
 // newReachabilityCheck returns the isReachable of monitorCluster. Without the store, the gateway is isolated unless the
 // schedulers confirm the outage by refusing demand. Every gateway then has the same fault, and holds its requests.
-func newReachabilityCheck(ctx context.Context, store httpapi.Store, schedulers schedulerStates) func() bool {
-	disagreementCount := 0
+// Their refusal confirms nothing if other gateways were lost with the store: those may be on its side of a partition.
+func newReachabilityCheck(
+	ctx context.Context, store httpapi.Store, schedulers schedulerStates, countPeers func() int64,
+) func() bool {
+	disagreementCount, checkCount := 0, 0
+	// peerCounts holds the results of countPeers at the last checks that reached the store.
+	peerCounts := make([]int64, peerMemoryCount)
 	return func() bool {
-		hasStore := isStoreReachable(ctx, store)
-		if disagreementCount++; hasStore || !schedulers.HasAcceptingScheduler() {
+		if isStoreReachable(ctx, store) {
+			disagreementCount, checkCount = 0, checkCount+1
+			peerCounts[checkCount%peerMemoryCount] = countPeers()
+			return true
+		}
+		if disagreementCount++; !schedulers.HasAcceptingScheduler() {
 			disagreementCount = 0
 		}
-		return hasStore || schedulers.HasReachableScheduler() && disagreementCount <= maxDisagreementCount
+		return schedulers.HasReachableScheduler() && disagreementCount <= maxDisagreementCount &&
+			countPeers() >= slices.Max(peerCounts)
 	}
 }
 

@@ -141,7 +141,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	addJobs(componentContext, &api, config.Store, &failures)
 	components.Go(func() { api.Jobs.Run(componentContext) })
-	return serveAPI(ctx, n, config, api, newReadinessCheck(ctx, contacts, router, config.Store))
+	return serveAPI(ctx, n, config, api, newReadinessCheck(ctx, contacts, router, config.Store, view.IsCutOff))
 }
 
 // serveAPI returns when ctx is done and the requests in progress have drained.
@@ -230,9 +230,10 @@ const workerStartTimeout = 10 * time.Second
 
 // newReadinessCheck waits for the schedulers and the store only at start-up. A
 // later outage of one of them affects every gateway alike, and must not make a load
-// balancer remove gateways that still serve ready segments. Isolation does.
+// balancer remove gateways that still serve ready segments. Isolation does, and so does a view that serves nothing.
 func newReadinessCheck(
 	ctx context.Context, contacts httpapi.Contacts, router *schedulerclient.Router, store *storeclient.Client,
+	isCutOff func() bool,
 ) func() error {
 	var wasReady atomic.Bool
 	startedAt := time.Now()
@@ -240,6 +241,8 @@ func newReadinessCheck(
 		switch {
 		case ctx.Err() != nil:
 			return errDraining
+		case isCutOff():
+			return storeview.ErrCutOff
 		case wasReady.Load():
 			return cmp.Or(context.Cause(contacts.GetClusterContext()), context.Cause(contacts.GetSchedulerLinkContext()))
 		case !router.HasReachableScheduler():

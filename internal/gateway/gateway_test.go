@@ -23,6 +23,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
+	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -149,12 +150,35 @@ func TestGatewayWithoutAStoreMajorityIsIsolatedUnlessSchedulersConfirmTheOutage(
 		{reachableStoreCount: 1, hasScheduler: true, isAccepting: true}: {true, false},
 		{reachableStoreCount: 2, hasScheduler: true, isAccepting: true}: {true, true},
 	} {
-		isReachable := newReachabilityCheck(t.Context(), cluster, cluster)
+		isReachable := newReachabilityCheck(t.Context(), cluster, cluster, func() int64 { return 2 })
 		for range maxDisagreementCount {
 			require.Equal(t, expected[0], isReachable(), "%+v", cluster)
 		}
 		require.Equal(t, expected[1], isReachable(), "%+v", cluster)
 	}
+}
+
+func TestGatewayThatLosesTheStoreWithOtherGatewaysIsIsolated(t *testing.T) {
+	for checksBeforeStoreLoss, expected := range map[int]bool{0: false, 10: false, peerMemoryCount: true} {
+		cluster, peerCount := &fakeCluster{reachableStoreCount: 3, hasScheduler: true}, int64(5)
+		isReachable := newReachabilityCheck(t.Context(), cluster, cluster, func() int64 { return peerCount })
+		require.True(t, isReachable())
+		peerCount = 1
+		for range checksBeforeStoreLoss {
+			require.True(t, isReachable())
+		}
+		cluster.reachableStoreCount = 1
+		for range 1000 {
+			require.Equal(t, expected, isReachable(), "the gateways were lost %d checks before the store", checksBeforeStoreLoss)
+		}
+		peerCount = 5
+		require.True(t, isReachable(), "the store is down for all")
+	}
+}
+
+func TestGatewayThatServesNothingIsNotReady(t *testing.T) {
+	checkReadiness := newReadinessCheck(t.Context(), httpapi.Contacts{}, nil, nil, func() bool { return true })
+	require.Equal(t, storeview.ErrCutOff, checkReadiness())
 }
 
 func TestLossOfAllSchedulersIsTheGatewaysFaultOnlyIfAPeerReachesOne(t *testing.T) {

@@ -8,6 +8,7 @@
   previous addresses. If the answer then lacks the dialled address, the connection is closed.
 - **Result:** in the tester's three variants and its control, the ready segment answers 200, and 8 seeks take at most 0.2 s.
 - **Cost:** no additional query. A process that starts still waits once for the lookup of each name. Lookups for S3 are unchanged.
-- **Open:** `/readyz` and `status` do not report a watcher that is not current. A firewall that drops only new connections still causes one, and
-  ready segments then answer 503 while `/readyz` answers 200. e2e/knownbugs/timing/gateway_without_watch_stays_ready.py shows it. No fix was tried.
+- **Second fix:** a firewall that drops only new connections also stops a watcher, and ready segments then answered 503 while `/readyz` answered 200.
+  `/readyz` now fails from the moment at which the gateway serves nothing, after 45 s (`TestGatewayThatServesNothingIsNotReady`, and one run with nft).
+  Failing it earlier was rejected: watchers also stop on all gateways at once, during a recovery of the store, while ready segments still play.
 - **Tests:** internal/rpc/dial_test.go. `TestDialUsesALookupThatOutlastedAnEarlierDial` fails with gRPC's dialer.

@@ -65,6 +65,8 @@ type peer struct {
 	isListed atomic.Bool
 	// hasScheduler and hasTitleList are the answer to the last ping.
 	hasScheduler, hasTitleList atomic.Bool
+	// isAnswering is also set if the last ping was refused, as it is while the store is down.
+	isAnswering atomic.Bool
 	// health is nil while the peer owns nothing.
 	health atomic.Pointer[healthyPeriod]
 }
@@ -140,6 +142,7 @@ func (p *peer) sendPing(ctx context.Context) error {
 		}
 	}()
 	response, err := p.client.Ping(ctx, &gatewaypb.PingRequest{PeerId: p.ID})
+	p.isAnswering.Store(err == nil || status.Code(err) == codes.Unknown)
 	p.hasScheduler.Store(response.GetHasScheduler())
 	p.hasTitleList.Store(response.GetHasTitleList())
 	return err
@@ -170,11 +173,20 @@ func (g *Group) findOwner(key segment.Key) (owner *peer, period *healthyPeriod) 
 }
 
 // CountPeers implements storeview.Peers.
-func (g *Group) CountPeers() (count int64) {
+func (g *Group) CountPeers() int64 {
+	return g.countPeersIf(func(known *peer) bool { return known.health.Load() != nil })
+}
+
+// CountAnsweringPeers returns the number of gateways that this one reaches, whether or not they share their caches.
+func (g *Group) CountAnsweringPeers() int64 {
+	return g.countPeersIf(func(known *peer) bool { return known.isAnswering.Load() })
+}
+
+func (g *Group) countPeersIf(isCounted func(*peer) bool) (count int64) {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	for _, known := range g.peers {
-		if known.health.Load() != nil {
+		if isCounted(known) {
 			count++
 		}
 	}

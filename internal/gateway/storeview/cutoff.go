@@ -39,8 +39,9 @@ func (v *View) CheckSharing() error {
 	return nil
 }
 
-// isCutOff reads the clock, because a stored result would be outdated after a pause of the process.
-func (v *View) isCutOff() bool {
+// IsCutOff reports whether the view serves nothing. It reads the clock, because a stored result would be outdated after
+// a pause of the process.
+func (v *View) IsCutOff() bool {
 	contact := v.contact.Load()
 	return contact != nil && time.Since(contact.confirmedAt) > cutOffTimeout
 }

@@ -61,7 +61,7 @@ func (t *Title) Release() {
 
 // WaitUntilSynchronized waits for the store's first report on the title. It returns ErrPurged after a purge.
 func (t *Title) WaitUntilSynchronized(ctx context.Context) error {
-	if t.view.isCutOff() {
+	if t.view.IsCutOff() {
 		return ErrCutOff
 	} else if t.isLive.Load() {
 		return nil
@@ -110,7 +110,7 @@ func (t *Title) HasDigestRecords() bool { return t.hasDigestRecords.Load() }
 
 // GetCached returns the object at key if it can be served without waiting, or nil.
 func (t *Title) GetCached(key segment.Key) *Object {
-	if !t.isLive.Load() || t.view.isCutOff() {
+	if !t.isLive.Load() || t.view.IsCutOff() {
 		// The title may have been purged while no event could arrive.
 		return nil
 	}
