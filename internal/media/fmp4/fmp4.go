@@ -72,23 +72,31 @@ func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec strin
 	if err != nil || len(record.SPSnalus) == 0 || len(record.PPSnalus) == 0 {
 		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS or no PPS"), err)
 	}
-	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus, Display{})
+	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus)
 }
 
 // BuildAVCInit is BuildVideoInit for the NAL units of one SPS and its PPSs.
-func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte, display Display) (data []byte, codec string, err error) {
+func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte) (data []byte, codec string, err error) {
 	sps, err := avc.ParseSPSNALUnit(spsUnit, false)
 	if err != nil {
 		return nil, "", fmt.Errorf("parse the SPS: %w", err)
 	}
+	data, err = BuildInit(clock, func(track *mp4.TrakBox) error {
+		return track.SetAVCDescriptor("avc1", [][]byte{spsUnit}, ppsUnits, true)
+	}, Display{})
+	return data, avc.CodecString("avc1", sps), err
+}
+
+// BuildInit returns the initialization segment of a video track whose sample entry addEntry adds.
+func BuildInit(clock Clock, addEntry func(*mp4.TrakBox) error, display Display) ([]byte, error) {
 	init := mp4.CreateEmptyInit()
 	track := init.AddEmptyTrack(clock.Timescale, "video", "und")
-	if err := track.SetAVCDescriptor("avc1", [][]byte{spsUnit}, ppsUnits, true); err != nil {
-		return nil, "", fmt.Errorf("describe the video track: %w", err)
+	if err := addEntry(track); err != nil {
+		return nil, fmt.Errorf("describe the video track: %w", err)
 	}
 	track.Tkhd.Width, track.Tkhd.Matrix = cmp.Or(mp4.Fixed32(display.Width<<16), track.Tkhd.Width), display.Matrix
 	for _, box := range display.EntryBoxes {
-		track.Mdia.Minf.Stbl.Stsd.AvcX.AddChild(box)
+		track.Mdia.Minf.Stbl.Stsd.Children[0].(*mp4.VisualSampleEntryBox).AddChild(box)
 	}
 	if clock.ReorderDelay > 0 {
 		edits := &mp4.EdtsBox{}
@@ -96,8 +104,7 @@ func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte, display Displa
 		edits.AddChild(&mp4.ElstBox{Entries: []mp4.ElstEntry{edit}})
 		track.Children = []mp4.Box{track.Tkhd, edits, track.Mdia}
 	}
-	data, err = encodeBoxes(init)
-	return data, avc.CodecString("avc1", sps), err
+	return encodeBoxes(init)
 }
 
 // BuildAudioInit returns the initialization segment of stereo AAC-LC whose sample rate is the timescale.

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	samplesPerFrame         = 1024
-	maxSampleRate           = 48_000
 	usualAudioBitsPerSecond = 128_000
 	// maxAudioShortfall is the longest time at either end of a title that is filled with silence.
 	maxAudioShortfall = 250 * time.Millisecond
@@ -24,12 +22,11 @@ const (
 	maxDiscontinuityCount = 4
 )
 
-// silentFrames holds, by channel count, an AAC frame without scale factor bands.
-var silentFrames = map[byte][]byte{1: {0, 0, 0, 0x07}, 2: {0x20, 0, 0, 0, 0, 0, 0x0e}}
-
-// audioPlan describes copied audio. Frame n starts at sample Phase + n*samplesPerFrame
+// audioPlan describes copied audio. Frame n starts at sample Phase + n*media.Audio.FrameStep
 // of the media time, and the segments hold the same frame numbers as those of an encoded track.
 type audioPlan struct {
+	// Codec is the result of omitDefaultCodec.
+	Codec        string `json:",omitempty"`
 	Phase        int64
 	ChannelCount byte
 	// CodecDelay is media.Audio.CodecDelay.
@@ -37,7 +34,7 @@ type audioPlan struct {
 }
 
 func getAudioFrameRate(audio *media.Audio) segment.FrameRate {
-	return segment.FrameRate{Frames: audio.SampleRate, Seconds: samplesPerFrame}
+	return segment.FrameRate{Frames: audio.SampleRate, Seconds: audio.FrameStep}
 }
 
 // getGridOrigin returns the container's timestamp of frame 0.
@@ -61,23 +58,14 @@ func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int
 	}
 	frames, err := read(first-margin, end-1+margin)
 	frames = slices.DeleteFunc(frames, func(frame audioframes.Frame) bool {
-		return frame.GetNumber(samplesPerFrame) < first || frame.GetNumber(samplesPerFrame) >= end
+		return frame.GetNumber(audio.FrameStep) < first || frame.GetNumber(audio.FrameStep) >= end
 	})
 	if source.mode != modeChecked {
 		return frames, err
-	} else if count := audioframes.CountDiscontinuities(frames, samplesPerFrame); count > maxDiscontinuityCount {
+	} else if count := audioframes.CountDiscontinuities(frames, audio.FrameStep); count > maxDiscontinuityCount {
 		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}
-	return frames, cmp.Or(p.checkChannels(frames), err)
-}
-
-func (p audioPlan) checkChannels(frames []audioframes.Frame) error {
-	for _, frame := range frames {
-		if audioframes.InferChannelConfiguration(frame.Data, p.ChannelCount) != p.ChannelCount {
-			return newRefusal("%w: the channels change at audio frame %d", media.ErrNeedsEncode, frame.GetNumber(samplesPerFrame))
-		}
-	}
-	return nil
+	return frames, cmp.Or(p.newCodec(audio).checkFrames(frames), err)
 }
 
 // readSegment returns the samples of the segment at index. A gap becomes silence, and an overlap drops the earlier frame.
@@ -94,16 +82,16 @@ func (p audioPlan) readSegment(
 	}
 	samples := make([]mp4.FullSample, end-first)
 	for _, frame := range frames {
-		samples[frame.GetNumber(samplesPerFrame)-first].Data = frame.Data
+		samples[frame.GetNumber(audio.FrameStep)-first].Data = frame.Data
 	}
 	for offset := range samples {
 		sample := &samples[offset]
-		// Every frame ends with a nonzero terminator, so one of only zeros was lost.
+		// No encoder writes a frame of only zeros, so it was lost.
 		if len(bytes.TrimRight(sample.Data, "\x00")) == 0 {
-			sample.Data = silentFrames[p.ChannelCount]
+			sample.Data = p.newCodec(audio).buildSilentFrame()
 		}
-		sample.Sample = mp4.NewSample(mp4.SyncSampleFlags, samplesPerFrame, uint32(len(sample.Data)), 0)
+		sample.Sample = mp4.NewSample(mp4.SyncSampleFlags, uint32(audio.FrameStep), uint32(len(sample.Data)), 0)
 	}
-	samples[0].DecodeTime = uint64(p.Phase + first*samplesPerFrame)
+	samples[0].DecodeTime = uint64(p.Phase + first*audio.FrameStep)
 	return samples, nil
 }

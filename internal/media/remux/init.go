@@ -1,17 +1,14 @@
 package remux
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
 
-	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/fmp4"
-	"github.com/dimora/playhead/internal/media/h264"
 )
 
 // Code points of ITU-T H.273.
@@ -29,28 +26,23 @@ const (
 	maxPixelAspectRatio = 4
 )
 
-// buildInit returns the init segment and the codec string. It sets DisplaySPS if the SPS does not say how the encoded renditions
-// interpret the pictures. Firefox reads that only from the SPS, and other players can prefer the boxes of the sample entry.
-func (p *videoPlan) buildInit(video *media.Video, sps *avc.SPS) (data []byte, codec string, err error) {
-	var boxes []mp4.Box
-	color, aspect, spsUnit := findMissingColor(video, sps), findPixelAspectRatio(video, sps), p.ParameterSets[0]
+func (p *videoPlan) buildInit(video *media.Video, format videoFormat) ([]byte, error) {
+	clock := fmp4.Clock{
+		Timescale: uint32(cmp.Or(p.Timescale, videoTimescale)), SampleDuration: 1, ReorderDelay: p.convertToSegmentTicks(p.DelayTicks),
+	}
+	return fmp4.BuildInit(clock, format.addTo,
+		fmp4.Display{Width: computeDisplayWidth(video), Matrix: buildRotationMatrix(video), EntryBoxes: format.boxes})
+}
+
+// listDisplayBoxes omits the arguments that are nil.
+func listDisplayBoxes(color *mp4.ColrBox, aspect *mp4.PaspBox) (boxes []mp4.Box) {
 	if color != nil {
 		boxes = append(boxes, color)
 	}
 	if aspect != nil {
 		boxes = append(boxes, aspect)
 	}
-	if len(boxes) > 0 {
-		if spsUnit, err = h264.SetDisplayProperties(spsUnit, aspect, color); err != nil {
-			return nil, "", err
-		}
-		p.DisplaySPS = spsUnit
-	}
-	clock := fmp4.Clock{
-		Timescale: uint32(cmp.Or(p.Timescale, videoTimescale)), SampleDuration: 1, ReorderDelay: p.convertToSegmentTicks(p.DelayTicks),
-	}
-	return fmp4.BuildAVCInit(clock, spsUnit, p.ParameterSets[1:],
-		fmp4.Display{Width: computeDisplayWidth(video), Matrix: buildRotationMatrix(video), EntryBoxes: boxes})
+	return boxes
 }
 
 func isSquare(pixelAspectRatio float64) bool { return math.Abs(pixelAspectRatio-1) <= maxAspectError }
@@ -63,11 +55,9 @@ func computeDisplayWidth(video *media.Video) int {
 	return int(math.Round(float64(video.Width) * video.PixelAspectRatio))
 }
 
-// findPixelAspectRatio returns nil if both the SPS and the container state square pixels.
-func findPixelAspectRatio(video *media.Video, sps *avc.SPS) *mp4.PaspBox {
-	vui := cmp.Or(sps.VUI, &avc.VUIParameters{})
-	if isSquare(video.PixelAspectRatio) &&
-		(vui.SampleAspectRatioHeight == 0 || isSquare(float64(vui.SampleAspectRatioWidth)/float64(vui.SampleAspectRatioHeight))) {
+// findPixelAspectRatio returns nil if the container has square pixels, and the bitstream states those or 0:0.
+func findPixelAspectRatio(video *media.Video, statedWidth, statedHeight uint) *mp4.PaspBox {
+	if isSquare(video.PixelAspectRatio) && (statedHeight == 0 || isSquare(float64(statedWidth)/float64(statedHeight))) {
 		return nil
 	}
 	// Some denominator up to 1/tolerance is this close to a whole numerator.
@@ -96,8 +86,8 @@ func buildRotationMatrix(video *media.Video) [9]int32 {
 	return matrix
 }
 
-// findMissingColor returns nil if the SPS has a colour description, or browsers guess the right one: limited-range BT.709.
-func findMissingColor(video *media.Video, sps *avc.SPS) *mp4.ColrBox {
+// describeColor returns the colours with which the encoded renditions interpret video.
+func describeColor(video *media.Video) *mp4.ColrBox {
 	color := &mp4.ColrBox{
 		ColorType: mp4.ColorTypeOnScreenColors, ColorPrimaries: colorBT709, TransferCharacteristics: colorBT709,
 		MatrixCoefficients: colorBT709, FullRangeFlag: video.IsFullRange,
@@ -105,27 +95,17 @@ func findMissingColor(video *media.Video, sps *avc.SPS) *mp4.ColrBox {
 	if video.GetSDRMatrix() != "bt709" {
 		color.MatrixCoefficients = colorBT601
 	}
-	vui := cmp.Or(sps.VUI, &avc.VUIParameters{})
-	// Chromium ignores a description that leaves any of its three properties unspecified. ffmpeg treats reserved codes so.
-	codes := []uint{vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients}
-	isDescribed := vui.ColourDescriptionFlag && !slices.Contains(codes, colorUnspecified) && slices.Max(codes) <= colorSRGB
-	if isDescribed || color.MatrixCoefficients == colorBT709 && !color.FullRangeFlag {
-		return nil
-	}
 	return color
 }
 
-// applyDisplaySPS returns packet, with DisplaySPS instead of each repetition of the source's SPS.
-func (p *videoPlan) applyDisplaySPS(packet []byte) []byte {
-	if p.DisplaySPS == nil {
-		return packet
+// findMissingColor returns nil if the bitstream describes the colours, or browsers guess the right ones: limited-range BT.709.
+// statedCodes holds its primaries, transfer and matrix, or zeros.
+func findMissingColor(video *media.Video, statedCodes ...uint) *mp4.ColrBox {
+	// Chromium ignores a description that leaves any of its three properties unspecified. ffmpeg treats reserved codes so.
+	isDescribed := slices.Max(statedCodes) > 0 && !slices.Contains(statedCodes, colorUnspecified) &&
+		slices.Max(statedCodes) <= colorSRGB
+	if color := describeColor(video); !isDescribed && (color.MatrixCoefficients != colorBT709 || color.FullRangeFlag) {
+		return color
 	}
-	units := slices.Collect(h264.ListUnits(packet, h264.LengthSize))
-	for index, unit := range units {
-		if bytes.Equal(h264.TrimPadding(unit), p.ParameterSets[0]) {
-			units[index] = p.DisplaySPS
-			packet = h264.JoinUnits(units)
-		}
-	}
-	return packet
+	return nil
 }

@@ -117,11 +117,9 @@ func needsAlignment(timeline segment.Timeline, rate segment.FrameRate) bool {
 	return timeline.FindLongestDuration() > segment.MaxUnalignedDuration
 }
 
-// readCodecConfiguration fails unless stream has the codec with ffmpeg's name expectedCodec.
-func (s *Source) readCodecConfiguration(stream *media.Stream, expectedCodec string) ([]byte, error) {
+// readCodecConfiguration fails unless the index lists the packets of stream as they are played.
+func (s *Source) readCodecConfiguration(stream *media.Stream) ([]byte, error) {
 	switch {
-	case stream.Codec != expectedCodec:
-		return nil, newRefusal("the codec is %.40s, expected %s", stream.Codec, expectedCodec)
 	case !s.Index.HasStream(stream.Index):
 		return nil, newRefusal("the stream is not one continuous track of an MP4 or Matroska file")
 	case stream.IsCut:

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/Eyevinn/mp4ff/aac"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/media"
@@ -20,9 +19,18 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	if len(streams) > 1 {
 		return track, audioPlan{}, newRefusal("the track is mixed from %d streams", len(streams))
 	}
-	configuration, err := readAudioConfiguration(source, audio)
+	plan := audioPlan{Codec: omitDefaultCodec(audio.Codec), CodecDelay: audio.CodecDelay}
+	codec := plan.newCodec(audio)
+	if codec == nil {
+		return track, plan, newRefusal("the codec is %.40s, expected aac", audio.Codec)
+	}
+	record, err := source.readCodecConfiguration(&audio.Stream)
 	if err != nil {
-		return track, audioPlan{}, err
+		return track, plan, err
+	}
+	entry, err := codec.configure(record)
+	if err != nil {
+		return track, plan, err
 	}
 	start, end := audio.Start-source.Description.Origin, audio.End-source.Description.Origin
 	if start > maxAudioShortfall || end < titleDuration-maxAudioShortfall {
@@ -30,44 +38,23 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	}
 	// A frame that starts before time 0 only by a rounding error is kept.
 	tolerance := convertToTicks(timestampTolerance, audio.SampleRate)
-	phase := (audio.FramePhase - convertToTicks(source.Description.Origin, audio.SampleRate) + tolerance) & (samplesPerFrame - 1)
-	plan := audioPlan{Phase: max(phase-tolerance, 0), ChannelCount: configuration.ChannelConfiguration, CodecDelay: audio.CodecDelay}
+	phase := (audio.FramePhase - convertToTicks(source.Description.Origin, audio.SampleRate) + tolerance) % audio.FrameStep
+	plan.Phase = max((phase+audio.FrameStep)%audio.FrameStep-tolerance, 0)
 	if track.PeakBitsPerSecond, err = plan.inspectFrames(source, audio, titleDuration); err != nil {
 		return track, plan, err
 	}
-	track.BitsPerSecond, track.IsMono = track.PeakBitsPerSecond, plan.ChannelCount == 1
+	track.Codec, track.BitsPerSecond, track.IsMono = entry.codec, track.PeakBitsPerSecond, plan.ChannelCount == 1
 	if source.Description.Format != media.FormatMP4 {
 		track.PeakBitsPerSecond = 0 // Only an MP4 index states the size of every frame.
 	}
 	init := mp4.CreateEmptyInit()
-	if err := init.AddEmptyTrack(uint32(audio.SampleRate), "audio", "und").SetAACDescriptorFromConfig(configuration); err != nil {
-		return track, plan, newRefusal("the AAC configuration is invalid: %w", err)
+	if err := entry.addTo(init.AddEmptyTrack(uint32(audio.SampleRate), "audio", "und")); err != nil {
+		return track, plan, newRefusal("the audio configuration is invalid: %w", err)
 	}
 	var encoded bytes.Buffer
 	err = init.Encode(&encoded)
 	track.Track, track.FrameRate, track.InitSegment = track.Track.ToCopied(), getAudioFrameRate(audio), encoded.Bytes()
 	return track, plan, err
-}
-
-func readAudioConfiguration(source *Source, audio *media.Audio) (*aac.AudioSpecificConfig, error) {
-	record, err := source.readCodecConfiguration(&audio.Stream, "aac")
-	if err != nil {
-		return nil, err
-	}
-	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(record))
-	switch {
-	case err != nil:
-		return nil, newRefusal("the AAC configuration is invalid: %w", err)
-	// HE-AAC need not be declared, but then the decoder yields more samples than the configuration says.
-	case configuration.ObjectType != aac.AAClc || configuration.SBRPresentFlag || audio.FrameStep != samplesPerFrame ||
-		int64(configuration.SamplingFrequency) != audio.SampleRate:
-		return nil, newRefusal("the audio is not AAC-LC with %d samples in each frame", samplesPerFrame)
-	case silentFrames[configuration.ChannelConfiguration] == nil:
-		return nil, newRefusal("the AAC channel configuration is %d, expected mono or stereo", configuration.ChannelConfiguration)
-	case audio.SampleRate > maxSampleRate:
-		return nil, newRefusal("the sample rate is %d Hz, expected at most %d", audio.SampleRate, maxSampleRate)
-	}
-	return configuration, nil
 }
 
 // inspectFrames estimates the bit rate, or returns the reason that the first frames cannot be copied.
@@ -77,7 +64,7 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.
 		if source.IsCached {
 			frames, err := p.newStream(source, audio).ReadUncorrected(0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
-			if err := cmp.Or(err, p.checkChannels(frames)); err != nil {
+			if err := cmp.Or(err, p.newCodec(audio).checkFrames(frames)); err != nil {
 				return 0, err
 			}
 		}
@@ -91,5 +78,5 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 	if index, isMP4 := source.Index.(mp4index.Index); isMP4 {
 		frameBytes, minBitsPerSecond = max(frameBytes, index[audio.Index].PeakSampleBytes), 0
 	}
-	return max(int(8*(frameBytes+sampleOverheadBytes)*audio.SampleRate/samplesPerFrame), minBitsPerSecond), err
+	return max(int(8*(frameBytes+sampleOverheadBytes)*audio.SampleRate/audio.FrameStep), minBitsPerSecond), err
 }

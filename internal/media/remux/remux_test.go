@@ -40,7 +40,7 @@ func newFixedSource(packet []byte, milliseconds ...int64) *Source {
 		Content: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), Index: index,
 		Description: &media.Description{
 			Video: &media.Video{Stream: media.Stream{End: 2300 * time.Millisecond}},
-			Audio: []*media.Audio{{SampleRate: 44100, FrameStep: samplesPerFrame}},
+			Audio: []*media.Audio{{SampleRate: 44100, FrameStep: media.AACFrameSamples}},
 		},
 	}
 }
@@ -67,7 +67,7 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	require.Equal(t, "19328fb70aa7ade264304a80f1e13a5e08d088104780d5047bf0a4da67a6b567", segment.ComputeDigest(rescaled).String())
 
 	track := &segment.TrackInfo{
-		Track: segment.NewTrack(segment.KindAudio, 0).ToCopied(), FrameRate: segment.FrameRate{Frames: 44100, Seconds: samplesPerFrame},
+		Track: segment.NewTrack(segment.KindAudio, 0).ToCopied(), FrameRate: segment.FrameRate{Frames: 44100, Seconds: media.AACFrameSamples},
 	}
 	audio, err := fixedPlan.BuildSegment(newFixedSource([]byte{0x21}, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
 	require.NoError(t, err)

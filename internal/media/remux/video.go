@@ -17,13 +17,15 @@ const videoTimescale = 120_000
 
 // videoPlan has its times in ticks of videoTimescale.
 type videoPlan struct {
+	// Codec is the result of omitDefaultCodec.
+	Codec string `json:",omitempty"`
 	// FrameTicks is the nominal duration of a frame.
 	FrameTicks int64
 	// DelayTicks is added to each composition time. The edit list of the init segment takes it off again.
 	DelayTicks int64
 	// Timescale is that of the segments. It is 0 for videoTimescale.
 	Timescale int64 `json:",omitempty"`
-	// ParameterSets holds the SPS and PPS NAL units of the source's configuration record.
+	// ParameterSets holds the codec's headers that the init segment describes, such as the SPS and PPS NAL units.
 	ParameterSets [][]byte
 	// DisplaySPS, if set, replaces that SPS in the init segment and in packets.
 	DisplaySPS []byte `json:",omitempty"`
@@ -113,7 +115,7 @@ func (p *videoPlan) buildSamples(pictures []picture, start, end int64, mode copy
 	for index, current := range pictures {
 		current.data = p.applyDisplaySPS(current.data)
 		flags, decodeTime := mp4.NonSyncSampleFlags, decodeTimes[index]
-		if current.isIDR {
+		if current.isKeyframe {
 			flags = mp4.SyncSampleFlags
 		}
 		duration, compositionOffset := decodeTimes[index+1]-decodeTime, current.ticks+delayTicks-decodeTime

@@ -43,8 +43,7 @@ func SetVideoInit(track *segment.TrackInfo, hasBFrames bool) (err error) {
 		pps[2] |= 0x80
 	}
 	clock := fmp4.NewVideoClock(track.FrameRate, hasBFrames)
-	track.InitSegment, track.Codec, err = fmp4.BuildAVCInit(
-		clock, buildSPS(track, uint(clock.ReorderDelay)), [][]byte{pps}, fmp4.Display{})
+	track.InitSegment, track.Codec, err = fmp4.BuildAVCInit(clock, buildSPS(track, uint(clock.ReorderDelay)), [][]byte{pps})
 	return err
 }
 
