@@ -8,6 +8,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"path"
@@ -32,6 +34,8 @@ type SegmentRequest struct {
 	CMCD string
 	// PrefixBytes, if positive, requests only that many first bytes. Segment.Digest is then the ETag, which cannot be verified.
 	PrefixBytes int
+	// DiscardRest, with PrefixBytes, requests the whole segment, and must read the bytes after the prefix. It is for load tests.
+	DiscardRest func(io.Reader) error
 	// Buffer is optional memory for Segment.Data to reuse.
 	Buffer []byte
 }
@@ -40,6 +44,8 @@ type SegmentRequest struct {
 type Segment struct {
 	Data   []byte
 	Digest [sha256.Size]byte
+	// Size is the length of the whole segment.
+	Size int64
 	// WasCold reports whether the request waited for an encode, and EncodeWait for how long.
 	WasCold    bool
 	EncodeWait time.Duration
@@ -63,7 +69,7 @@ func (c *Client) getSegmentFrom(ctx context.Context, target gateway, request Seg
 		query.Set("CMCD", request.CMCD)
 	}
 	var byteRange string
-	if request.PrefixBytes > 0 {
+	if request.PrefixBytes > 0 && request.DiscardRest == nil {
 		byteRange = "bytes=0-" + strconv.Itoa(request.PrefixBytes-1)
 	}
 	requestURI := strings.TrimSuffix(trimPathPrefix(request.URL)+"?"+query.Encode(), "?")
@@ -72,12 +78,11 @@ func (c *Client) getSegmentFrom(ctx context.Context, target gateway, request Seg
 		return Segment{}, err
 	}
 	defer response.Body.Close()
-	body := bytes.NewBuffer(request.Buffer[:0])
-	body.Grow(int(min(response.ContentLength, maxPreallocatedBytes)) + bytes.MinRead)
-	if _, err := body.ReadFrom(response.Body); err != nil {
+	segment, err := readSegment(response, request)
+	if err != nil {
 		return Segment{}, fmt.Errorf("read segment %s: %w", request.URL, err)
 	}
-	segment, tag := Segment{Data: body.Bytes()}, response.Header.Get("ETag")
+	tag := response.Header.Get("ETag")
 	statedDigest, err := hex.DecodeString(strings.Trim(tag, `"`))
 	if request.PrefixBytes > 0 && len(segment.Data) == request.PrefixBytes {
 		copy(segment.Digest[:], statedDigest)
@@ -92,6 +97,23 @@ func (c *Client) getSegmentFrom(ctx context.Context, target gateway, request Seg
 		segment.EncodeWait, _ = time.ParseDuration(milliseconds + "ms")
 	}
 	return segment, nil
+}
+
+// readSegment sets Segment.Data and Segment.Size.
+func readSegment(response *http.Response, request SegmentRequest) (Segment, error) {
+	limitBytes := int64(math.MaxInt64)
+	if request.PrefixBytes > 0 && request.DiscardRest != nil {
+		limitBytes = int64(request.PrefixBytes)
+	}
+	body := bytes.NewBuffer(request.Buffer[:0])
+	body.Grow(int(min(response.ContentLength, limitBytes, maxPreallocatedBytes)) + bytes.MinRead)
+	size, err := body.ReadFrom(io.LimitReader(response.Body, limitBytes))
+	if err == nil && size == limitBytes {
+		size, err = response.ContentLength, request.DiscardRest(response.Body)
+	} else if _, total, isRange := strings.Cut(response.Header.Get("Content-Range"), "/"); isRange {
+		size, _ = strconv.ParseInt(total, 10, 64) // It stays 0 if a proxy does not know it.
+	}
+	return Segment{Data: body.Bytes(), Size: size}, err
 }
 
 // GetSegmentDurations returns the duration of each segment of track, from its media playlist.

@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newTraceCommand())
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newWarmCommand())
-	root.AddCommand(newLoadCommand())
+	root.AddCommand(newLoadCommand(), newOriginalsCommand())
 	root.AddCommand(newMergeCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newCompareCommand())

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -35,9 +36,9 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 		if title == nil {
 			return
 		}
-		fetchVideo, audioTracks := r.fetchSegment, title.AudioTracks
+		audioTracks := title.AudioTracks
 		if id.Track = r.selectTrack(title, id.Track); id.Track == segment.TrackOriginal && title.Original != nil {
-			fetchVideo, audioTracks = r.fetchOriginal, title.Original.AudioTracks
+			audioTracks = title.Original.AudioTracks
 		}
 		rendition := findRendition(title, id.Track)
 		if rendition == nil {
@@ -51,11 +52,11 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 			audioRequest.Go(func() {
 				audioID := id
 				audioID.Track, _ = segment.ParseTrack(audio.Name)
-				wasAudioCold = r.fetchSegment(ctx, session, audioID, audio, cmcd)
+				wasAudioCold = r.fetchStep(ctx, session, audioID, audio, cmcd)
 				latencies.Audio = time.Since(start)
 			})
 		}
-		wasCold := fetchVideo(ctx, session, id, rendition, cmcd)
+		wasCold := r.fetchStep(ctx, session, id, rendition, cmcd)
 		latencies.Video = time.Since(start)
 		if audioRequest.Wait(); ctx.Err() == nil {
 			r.results <- func() {
@@ -100,6 +101,8 @@ func (r *replay) fetchSegment(
 	request := client.SegmentRequest{URL: track.FormatSegmentURL(int(id.Index)), SessionID: session.id, CMCD: cmcd, Buffer: *buffer}
 	if session.requestsPrefixes && !id.Track.IsCopied() {
 		request.PrefixBytes = prefixBytes
+	} else if r.HashInterval > 1 && rand.N(r.HashInterval) > 0 {
+		request.PrefixBytes, request.DiscardRest = prefixBytes, discardBody
 	}
 	exchange := Exchange{
 		Method: http.MethodGet, Title: state.document, SegmentID: id, FirstStart: time.Now(), IsStock: r.Player.IsStock,
@@ -116,7 +119,12 @@ func (r *replay) fetchSegment(
 	if exchange.Err == nil {
 		*buffer = exchange.Segment.Data
 		version := computeVersion(exchange.Segment)
-		r.results <- func() { r.recorder.AddVersion(r.Trace, id, version) }
+		r.results <- func() {
+			r.recorder.AddVersion(r.Trace, id, version)
+			if timeline := state.findTimeline(id.Track); id.Track == segment.TrackOriginal && timeline != nil {
+				r.recorder.AddOriginal(id.TitleIndex, timeline.GetStart(id.Index), timeline.GetStart(id.Index+1))
+			}
+		}
 	}
 	return exchange.Segment.WasCold || wasRefused
 }

@@ -47,7 +47,7 @@ func NewGateways(baseURLs []string, token string) (*Gateways, error) {
 
 func newClient(baseURL, token string, localAddress net.Addr) *client.Client {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress}).DialContext,
+		DialContext:         discardingDialer{&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress}}.DialContext,
 		MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true,
 	}
 	pools := connectionPools{playing: transport, waiting: transport.Clone()}

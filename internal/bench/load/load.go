@@ -43,6 +43,10 @@ type Config struct {
 	// cuts delivery by 98%. It is off because no player does that. Turn it on where the network cannot carry
 	// whole segments. See journal/workloads.md.
 	UsesWarmRanges bool
+	// HashInterval, if above 1, makes viewers hash and parse only a random one in so many segments. They receive the others
+	// whole, and compare their ETag, length and first 4 KiB. It is off because that can miss a rare wrong byte.
+	// Turn it on if the generator lags. See journal/originals-benchmark.md.
+	HashInterval uint
 	// DemandTimeout is the time without an answer to its demand after which a viewer
 	// leaves a gateway. Zero is 0.6 s, or 2 s with one gateway or after a slow answer.
 	DemandTimeout time.Duration
@@ -127,7 +131,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
 	}
-	initialSourceBytes, err := objectserver.SumSentBytes(ctx, r.SourceServerURLs)
+	initialSource, err := objectserver.SumStatistics(ctx, r.SourceServerURLs)
 	if err != nil {
 		return nil, fmt.Errorf("--source-servers: %w", err)
 	}
@@ -155,8 +159,8 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	for applyResult := range r.results {
 		applyResult()
 	}
-	if sourceBytes, err := objectserver.SumSentBytes(ctx, r.SourceServerURLs); err == nil {
-		r.recorder.Cluster.SourceReadBytes = sourceBytes - initialSourceBytes
+	if source, err := objectserver.SumStatistics(ctx, r.SourceServerURLs); err == nil {
+		r.recorder.Cluster.SourceReadBytes = source.ByteCount - initialSource.ByteCount
 	} else if ctx.Err() == nil {
 		r.Logger.Warn("read_ratio is unknown", "error", err)
 	}
@@ -180,7 +184,7 @@ func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 		return nil, err
 	}
 	r.recorder.Cluster.WorkerSlots, r.recorder.Cluster.Encoder = status.WorkerSlots, convertSettings(status.Encoder)
-	if r.Trace.Titles[0].Cost != nil && len(r.ReadyAtStart) == 0 && status.Store.SegmentCount > maxKeyRecordCount {
+	if r.Trace.Titles[0].Cost != nil && len(r.ReadyAtStart) == 0 && !r.PrefersOriginals && status.Store.SegmentCount > maxKeyRecordCount {
 		r.Logger.Warn("the store is not empty, but load assumes that calibrated titles are cold",
 			"segment_count", status.Store.SegmentCount)
 	}

@@ -5,14 +5,22 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// maxHeldOriginalCount is the number of segments of originals that a viewer keeps: one more than its must window has.
-const maxHeldOriginalCount = 4
+// maxHeldOriginalCount is the number of copied segments that a viewer keeps: for each track, one more than its must window has.
+const maxHeldOriginalCount = 2 * 4
+
+// copiedTrack holds the times of a track of an original, which only its playlist states.
+type copiedTrack struct {
+	// semaphore is held during the request of the playlist.
+	semaphore chan struct{}
+	timeline  atomic.Pointer[segment.Timeline]
+}
 
 // heldOriginal is a segment of an original, which several 2 s steps of one viewer can share.
 type heldOriginal struct {
@@ -30,11 +38,14 @@ func (r *replay) selectTrack(title *client.Title, track segment.Track) segment.T
 	return track
 }
 
-// fetchOriginal is fetchSegment for all the segments of an original that overlap the 2 s of id.
-func (r *replay) fetchOriginal(
+// fetchStep is fetchSegment for all the segments that overlap the 2 s of id.
+func (r *replay) fetchStep(
 	ctx context.Context, session *session, id trace.SegmentID, track *client.Track, cmcd string,
 ) (wasCold bool) {
-	timeline := r.waitForTimeline(ctx, session, id.TitleIndex)
+	if !id.Track.IsCopied() {
+		return r.fetchSegment(ctx, session, id, track, cmcd)
+	}
+	timeline := r.waitForTimeline(ctx, session, id.Stream, track)
 	if timeline == nil {
 		return false
 	}
@@ -66,31 +77,39 @@ func (s *session) holdOriginal(id trace.SegmentID) *heldOriginal {
 	return held
 }
 
-// waitForTimeline returns the timeline of the original of a resolved title, or nil if ctx ends first.
-func (r *replay) waitForTimeline(ctx context.Context, session *session, titleIndex int32) *segment.Timeline {
-	state := &r.titles[titleIndex]
+// findTimeline returns nil unless track is copied and its playlist has been read.
+func (s *titleState) findTimeline(track segment.Track) *segment.Timeline {
+	if copied, isKnown := s.copiedTracks.Load(track); isKnown {
+		return copied.(*copiedTrack).timeline.Load()
+	}
+	return nil
+}
+
+// waitForTimeline returns the timeline of a copied track, or nil if ctx ends first.
+func (r *replay) waitForTimeline(ctx context.Context, session *session, id trace.Stream, track *client.Track) *segment.Timeline {
+	stored, _ := r.titles[id.TitleIndex].copiedTracks.LoadOrStore(id.Track, &copiedTrack{semaphore: make(chan struct{}, 1)})
+	copied := stored.(*copiedTrack)
 	select {
-	case state.lookupSemaphore <- struct{}{}:
-		defer func() { <-state.lookupSemaphore }()
+	case copied.semaphore <- struct{}{}:
+		defer func() { <-copied.semaphore }()
 	case <-ctx.Done():
 		return nil
 	}
-	if state.originalTimeline == nil {
+	if copied.timeline.Load() == nil {
 		r.sendUntilSuccess(ctx, session, &Exchange{Method: http.MethodGet}, func(ctx context.Context, gateway *client.Client) error {
-			original := state.document.Original
-			durations, err := gateway.GetSegmentDurations(ctx, original.Track)
+			durations, err := gateway.GetSegmentDurations(ctx, *track)
 			if err != nil {
 				return err
-			} else if len(durations) != original.SegmentCount {
-				return fmt.Errorf("%w: the playlist has %d segments, expected %d", ErrWrongContent, len(durations), original.SegmentCount)
+			} else if len(durations) != track.SegmentCount {
+				return fmt.Errorf("%w: the playlist has %d segments, expected %d", ErrWrongContent, len(durations), track.SegmentCount)
 			}
 			timeline := &segment.Timeline{}
 			for _, duration := range durations {
 				timeline.Starts, timeline.End = append(timeline.Starts, timeline.End), timeline.End+duration
 			}
-			state.originalTimeline = timeline
+			copied.timeline.Store(timeline)
 			return nil
 		})
 	}
-	return state.originalTimeline
+	return copied.timeline.Load()
 }

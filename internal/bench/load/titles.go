@@ -18,10 +18,11 @@ const maxConcurrentLookups = 64
 
 // titleState is what the viewers have learned about one title.
 type titleState struct {
-	// lookupSemaphore guards document and originalTimeline. It is held during a look-up.
-	lookupSemaphore  chan struct{}
-	document         *client.Title
-	originalTimeline *segment.Timeline
+	// lookupSemaphore guards document. It is held during a look-up.
+	lookupSemaphore chan struct{}
+	document        *client.Title
+	// copiedTracks maps a segment.Track of the original to its *copiedTrack.
+	copiedTracks sync.Map
 	// initSegments maps an init URL to its bytes.
 	initSegments sync.Map
 }

@@ -33,11 +33,11 @@ func isViolation(err error) bool {
 // prefixBytes is the length of a range request.
 const prefixBytes = 4 << 10
 
-// computeVersion gives the same result for a whole segment and for its prefix.
+// computeVersion gives the same result for a whole segment and for its prefix. It covers the ETag and the length.
 func computeVersion(received client.Segment) report.Version {
 	return report.Version{
 		DigestPrefix:   binary.BigEndian.Uint32(received.Digest[:]),
-		PrefixChecksum: crc32.ChecksumIEEE(received.Data[:min(len(received.Data), prefixBytes)]),
+		PrefixChecksum: crc32.Update(uint32(received.Size), crc32.IEEETable, received.Data[:min(len(received.Data), prefixBytes)]),
 	}
 }
 
@@ -53,8 +53,9 @@ func (s *titleState) verifySegment(
 		return err
 	}
 	expected := newGridExtent(id.Index, int(id.Index)+1 == track.SegmentCount)
-	if expected.hasPhase = id.Track.IsCopied() && id.Track.Kind() == segment.KindAudio; id.Track == segment.TrackOriginal {
-		expected.start, expected.end = s.originalTimeline.GetStart(id.Index), s.originalTimeline.GetStart(id.Index+1)
+	if timeline := s.findTimeline(id.Track); timeline != nil {
+		expected.start, expected.end = timeline.GetStart(id.Index), timeline.GetStart(id.Index+1)
+		expected.hasPhase = id.Track.Kind() == segment.KindAudio
 	}
 	if err := verifyMedia(initSegment, body, expected); err != nil {
 		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, track.Name, id.Index, err)

@@ -35,9 +35,9 @@ func TestServerDelaysCountsAndFails(t *testing.T) {
 		status, _, _ := getObject(server.URL + "/bucket/" + key)
 		require.Equal(t, http.StatusNotFound, status)
 	}
-	sentBytes, err := SumSentBytes(t.Context(), []string{server.URL})
+	statistics, err := SumStatistics(t.Context(), []string{server.URL})
 	require.NoError(t, err)
-	require.EqualValues(t, 2*size, sentBytes)
+	require.EqualValues(t, 2*size, statistics.ByteCount)
 
 	config.FaultRatio, config.Latency = 1, 0
 	faultyServer := httptest.NewServer(NewHandler(config))

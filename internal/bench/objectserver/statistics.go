@@ -13,12 +13,12 @@ import (
 
 const statisticsTimeout = 20 * time.Second
 
-// SumSentBytes returns the body bytes that the servers at baseURLs have sent since they started.
-func SumSentBytes(ctx context.Context, baseURLs []string) (int64, error) {
+// SumStatistics returns what the servers at baseURLs have sent since they started.
+func SumStatistics(ctx context.Context, baseURLs []string) (Statistics, error) {
 	ctx, cancel := context.WithTimeout(ctx, statisticsTimeout)
 	defer cancel()
 	var group errgroup.Group
-	var sum atomic.Int64
+	var requestCount, byteCount atomic.Int64
 	for _, baseURL := range baseURLs {
 		group.Go(func() error {
 			request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/statistics", nil)
@@ -34,10 +34,11 @@ func SumSentBytes(ctx context.Context, baseURLs []string) (int64, error) {
 			if err := json.NewDecoder(response.Body).Decode(&statistics); err != nil {
 				return fmt.Errorf("%s has status %d and no statistics: %w", request.URL, response.StatusCode, err)
 			}
-			sum.Add(statistics.ByteCount)
+			requestCount.Add(statistics.RequestCount)
+			byteCount.Add(statistics.ByteCount)
 			return nil
 		})
 	}
 	err := group.Wait()
-	return sum.Load(), err
+	return Statistics{RequestCount: requestCount.Load(), ByteCount: byteCount.Load()}, err
 }

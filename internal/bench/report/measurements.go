@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/histogram"
 	"github.com/dimora/playhead/internal/profile"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -68,6 +69,8 @@ type Measurements struct {
 
 	// ReportedReady holds the segments that answers to demand called ready, and Audited those that an audit has received.
 	ReportedReady, Audited trace.SegmentSet
+	// FetchedOriginals holds the 2 s steps that the received segments of originals cover.
+	FetchedOriginals trace.SegmentSet
 
 	// Versions holds the first version that was received of each segment.
 	Versions       map[trace.SegmentID]Version
@@ -107,7 +110,7 @@ func newMeasurements(replayed *trace.Trace, subset trace.Subset) *Measurements {
 		Cluster:       Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
 		Intervals:     make([]Counters, replayed.Duration/IntervalLength+1),
 		FirstPlayedAt: map[trace.SegmentID]time.Duration{}, ReportedReady: trace.SegmentSet{}, Audited: trace.SegmentSet{},
-		Versions: map[trace.SegmentID]Version{}, ErrorCounts: map[string]int64{},
+		Versions: map[trace.SegmentID]Version{}, ErrorCounts: map[string]int64{}, FetchedOriginals: trace.SegmentSet{},
 	}
 }
 
@@ -127,6 +130,12 @@ func (m *Measurements) AddVersion(replayed *trace.Trace, id trace.SegmentID, ver
 		m.AddViolation(fmt.Sprintf("second version: segment %s/%s/%d has the digest prefixes and checksums %08x and %08x",
 			replayed.Titles[id.TitleIndex].ID, id.Track, id.Index, first, version))
 	}
+}
+
+// AddOriginal records a received segment of an original, whose times it rounds to the nearest step.
+func (m *Measurements) AddOriginal(titleIndex int32, start, end time.Duration) {
+	m.FetchedOriginals.AddRange(trace.Stream{TitleIndex: titleIndex, Track: trace.DefaultTrack},
+		segment.Range{Start: segment.ToIndex(start.Round(segment.Duration)), End: segment.ToIndex(end.Round(segment.Duration))})
 }
 
 // ListReadySegments returns every segment that was received, or that a gateway called ready.
@@ -183,6 +192,7 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	}
 	m.ReportedReady.AddAll(part.ReportedReady)
 	m.Audited.AddAll(part.Audited)
+	m.FetchedOriginals.AddAll(part.FetchedOriginals)
 	m.ViolationCount += part.ViolationCount - int64(len(part.Violations))
 	for _, message := range part.Violations {
 		m.AddViolation(message)

@@ -2,6 +2,7 @@
 package report
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -168,9 +169,9 @@ func (m *Measurements) countReadySegments() (readyCount, auditedCount int) {
 // sumFetchedSourceBytes counts each 2 s of a title once, however many tracks and viewers fetched it.
 func (m *Measurements) sumFetchedSourceBytes(replayed *trace.Trace) (fetchedBytes float64) {
 	isCounted := map[trace.SegmentID]bool{}
-	for id := range m.Versions {
+	for _, id := range slices.AppendSeq(m.FetchedOriginals.ListSegments(), maps.Keys(m.Versions)) {
 		cost := replayed.Titles[id.TitleIndex].Cost
-		if cost == nil || id.Track == segment.TrackOriginal { // An original is counted by its audio, which is on the grid.
+		if cost == nil || id.Track.IsCopied() {
 			continue
 		}
 		if id.Track = trace.DefaultTrack; !isCounted[id] {

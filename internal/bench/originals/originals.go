@@ -1,0 +1,147 @@
+// Package originals measures what each role of a local cluster spends on cold originals.
+package originals
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/bench/objectserver"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/bench/workload"
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/localcluster"
+)
+
+// hashInterval is load.Config.HashInterval.
+const hashInterval = 64
+
+// Config configures a run.
+type Config struct {
+	// Program is the path of playhead. UpArguments follow those that the benchmark gives to "playhead up".
+	Program     string
+	UpArguments []string
+	// Directory is empty, and takes the archive, the store and the logs.
+	Directory string
+	// ClipPath is looped to a title of TitleDuration. If it is empty, the clip is generated.
+	ClipPath      string
+	TitleDuration time.Duration
+	// Format is one of Formats, and Preparation one of Preparations.
+	Format, Preparation string
+	ChunkBytes          int
+	// IsLocal makes the source a directory instead of S3. IsSecure turns on mutual TLS and tokens.
+	IsLocal, IsSecure bool
+	// CoreCounts has the keys of CoreUsers. Each worker gets one core.
+	CoreCounts   map[string]int
+	GatewayCount int
+	Workload     workload.Config
+	Logger       *slog.Logger
+}
+
+// benchmark is the state of a run.
+type benchmark struct {
+	Config
+	trace *trace.Trace
+	// source is the SOURCE of the cluster, and serverURL is that of its object server.
+	source    string
+	serverURL string
+	cluster   *localcluster.Cluster
+	gateways  *load.Gateways
+}
+
+// Run changes the environment and the CPU affinity of the process, which is both the generator and the object server.
+func Run(ctx context.Context, config Config) (_ *Result, err error) {
+	b := &benchmark{Config: config}
+	if err := b.createArchive(ctx); err != nil {
+		return nil, err
+	}
+	defer b.startObjectServer().Close()
+	if err := b.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, b.cluster.Stop()) }()
+	b.Logger.Info("preparing", "mode", b.Preparation, "title_count", len(b.trace.Titles), "data_directory", b.cluster.DataDirectory)
+	if err := b.prepareTitles(ctx); err != nil {
+		return nil, fmt.Errorf("--prepare %s: %w", b.Preparation, err)
+	} else if err := b.pinNodes(ctx); err != nil {
+		return nil, err
+	}
+	return b.replayTrace(ctx)
+}
+
+func (b *benchmark) getPath(name string) string { return filepath.Join(b.Directory, name) }
+
+// runProgram runs a command in Config.Directory, and returns its standard output.
+func (b *benchmark) runProgram(ctx context.Context, program string, arguments ...string) (string, error) {
+	var log strings.Builder
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.Dir, command.Stderr = b.Directory, &log
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s %s: %w: %s", program, arguments[0], err, &log)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
+
+// runCommands runs playhead with each of commandLines, whose arguments have no spaces, and returns the last output.
+func (b *benchmark) runCommands(ctx context.Context, commandLines ...string) (output string, err error) {
+	for _, commandLine := range commandLines {
+		if output, err = b.runProgram(ctx, b.Program, strings.Fields(commandLine)...); err != nil {
+			break
+		}
+	}
+	return output, err
+}
+
+// startObjectServer also keeps every process away from the credentials and the endpoints of the user.
+func (b *benchmark) startObjectServer() *httptest.Server {
+	server := httptest.NewServer(objectserver.NewHandler(objectserver.Config{
+		Directory: b.getPath(contentDirectory), Latency: 30 * time.Millisecond, RequestBytesPerSecond: 80e6,
+		TotalBytesPerSecond: 300e6 * float64(b.CoreCounts[launcher.RoleWorker]), // Each worker stands for a machine.
+	}))
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") || strings.HasPrefix(name, "PLAYHEAD_") {
+			_ = os.Unsetenv(name)
+		}
+	}
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL": server.URL, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "unused", "AWS_SECRET_ACCESS_KEY": "unused",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		_ = os.Setenv(name, value) // It fails only for an invalid name.
+	}
+	if b.source, b.serverURL = b.getPath(archiveDirectory), server.URL; !b.IsLocal {
+		b.source = "s3://archive"
+	}
+	return server
+}
+
+func (b *benchmark) startCluster(ctx context.Context) (err error) {
+	arguments := []string{
+		b.source, "--identity", b.getPath("source.key"), "--segment-keys", b.getPath("segment.keys"), "--restart=false",
+		fmt.Sprint("--workers=", b.CoreCounts[launcher.RoleWorker]), fmt.Sprint("--gateways=", b.GatewayCount),
+		"--worker-slots=1", "--encode-threads=1", "--schedulers=1",
+	}
+	var token string
+	if b.IsSecure {
+		arguments = append(arguments, "--tls-dir", b.getPath(certificateDirectory), "--token-keys", b.getPath("token.keys"))
+		token, err = b.runCommands(ctx, "certs tls", "keygen --kind token token.keys", "token --operator --token-keys token.keys")
+		if err := cmp.Or(err, os.Setenv("PLAYHEAD_TOKEN", token)); err != nil {
+			return err
+		}
+	}
+	if b.cluster, err = localcluster.Start(ctx, b.Program, b.getPath("data"), append(arguments, b.UpArguments...)...); err != nil {
+		return err
+	}
+	b.gateways, _ = load.NewGateways(b.cluster.Gateways, token) // The launcher has formatted the URLs.
+	return nil
+}

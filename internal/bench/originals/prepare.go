@@ -1,0 +1,128 @@
+package originals
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/credential/keyring"
+	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/profile"
+	"github.com/dimora/playhead/internal/rpc"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/store/storeclient"
+)
+
+const copyConcurrency = 64
+
+// Preparations lists the values of Config.Preparation. "copy" indexes one title, and stores the result under the names of all.
+var Preparations = []string{"copy", "index", "probe", "none"}
+
+func (b *benchmark) prepareTitles(ctx context.Context) error {
+	switch titles := b.trace.Titles; b.Preparation {
+	case "probe":
+		return forEachTitle(ctx, titles, b.CoreCounts[launcher.RoleWorker]+1, func(ctx context.Context, id string) error {
+			_, err := b.gateways.ListClients()[0].GetTitle(ctx, id)
+			return err
+		})
+	case "index":
+		return b.indexTitles(ctx, titles)
+	case "copy":
+		if err := b.indexTitles(ctx, titles[:1]); err != nil {
+			return err
+		} else if err := b.copyIndex(ctx, titles[0].ID, titles[1:]); err != nil {
+			return err
+		}
+		last, err := b.gateways.ListClients()[0].GetTitle(ctx, titles[len(titles)-1].ID)
+		if err == nil && (!last.IsIndexed || last.Original == nil) {
+			err = fmt.Errorf("title %s is not indexed or has no original", last.Name)
+		}
+		return err
+	}
+	return nil
+}
+
+func forEachTitle(ctx context.Context, titles []*trace.Title, concurrency int, visit func(context.Context, string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, title := range titles {
+		group.Go(func() error { return visit(ctx, title.ID) })
+	}
+	return group.Wait()
+}
+
+func (b *benchmark) indexTitles(ctx context.Context, titles []*trace.Title) error {
+	arguments := []string{"index", "--gateway", b.cluster.Gateways[0], "--ids"}
+	for _, title := range titles {
+		arguments = append(arguments, title.ID)
+	}
+	_, err := b.runProgram(ctx, b.Program, arguments...)
+	return err
+}
+
+func (b *benchmark) openStore() (*storeclient.Client, error) {
+	var security rpc.Security
+	if b.IsSecure {
+		security.TLSDirectory = b.getPath(certificateDirectory)
+	}
+	transport, transportErr := security.NewTransport()
+	keys, keysErr := keyring.Load(b.getPath("segment.keys"))
+	file, err := launcher.ReadClusterFile(b.cluster.DataDirectory)
+	if err := cmp.Or(transportErr, keysErr, err); err != nil {
+		return nil, err
+	}
+	return storeclient.New(storeclient.Config{Addresses: file.ListAddresses(launcher.RoleStore), Transport: transport, Sealer: keys})
+}
+
+// copyIndex stores the objects of the title indexedID under the current version of each of titles.
+func (b *benchmark) copyIndex(ctx context.Context, indexedID string, titles []*trace.Title) error {
+	store, err := b.openStore()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	entries, listErr := store.ListEntries(ctx, indexedID)
+	catalog, err := archive.Open(archive.Config{Location: b.source})
+	objects, manifests := make([]storeclient.Object, len(entries)), make([]*segment.Manifest, len(entries))
+	var generation segment.Generation
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if objects[index], err = store.Read(ctx, entries[index]); err == nil && entries[index].Key.Track == segment.TrackManifest {
+			if manifests[index], err = segment.DecodeManifest(objects[index].Data); err == nil {
+				generation = manifests[index].Origin.Generation
+			}
+		}
+	}
+	if err := cmp.Or(listErr, err); err != nil {
+		return err
+	}
+	return forEachTitle(ctx, titles, copyConcurrency, func(ctx context.Context, id string) error {
+		name, _ := segment.DecodeTitleID(id)
+		revision, err := catalog.GetRevision(ctx, name)
+		title := segment.NewTitleRef(id, revision, (&profile.Settings{Name: profile.NameFFmpeg}).Profile(), generation)
+		for index := 0; index < len(entries) && err == nil; index++ {
+			entry := entries[index]
+			content := storeclient.Content{Data: objects[index].Data, IsSealed: entry.IsSealed, Provenance: entry.Provenance}
+			if manifests[index] != nil {
+				content.Data, _ = segment.EncodeManifest(moveManifest(*manifests[index], name, revision)) // It has been decoded.
+			}
+			_, _, err = store.PublishContent(ctx, title.Key(entry.Key.Track, entry.Key.Index), content)
+		}
+		return err
+	})
+}
+
+// moveManifest gives manifest the origin of the title name.
+func moveManifest(manifest segment.Manifest, name, revision string) *segment.Manifest {
+	origin := &manifest.Origin
+	origin.Revision, origin.EndChunks = revision, slices.Clone(origin.EndChunks)
+	for index, chunkName := range origin.EndChunks {
+		origin.EndChunks[index] = path.Join(path.Dir(name), plainName, path.Base(chunkName))
+	}
+	return &manifest
+}
