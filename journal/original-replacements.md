@@ -13,7 +13,7 @@ Some originals also had wrong colours or did not reach their end. The rule is th
 | A worker encodes that segment on a second request | Chosen. The SPS and PPS are in-band with an unused ID, and size, colours and profile are the track's |
 
 Two consecutive 2 s segments of 4 Mbit/s 1080p, on two workers with two threads: 3.1 s for the first and 0.4 s more for the second,
-which the gateway had prefetched. Luma PSNR was 42.4 dB. A replacement is not split across workers, so that of a long GOP can stall a player.
+which the gateway had prefetched. Luma PSNR was 42.4 dB. It has since become [a claim that can be split](bugs/long-replacement-is-late.md).
 
 ## Parameter sets that a keyframe inherits
 A PPS in one packet stays in effect for all later ones, so a seek skips it. The encoded renditions failed on that too. Only a read

@@ -37,7 +37,7 @@ func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 		SinceSeekUs: stated.SinceSeek.Microseconds(),
 		SessionId:   uint64(stated.Session.ID), Client: stated.Session.Client, Stage: uint32(stated.Session.Stage),
 		SessionState: uint32(stated.Session.State), SegmentCount: stated.SegmentCount, CopiesAudio: stated.CopiesAudio,
-		IsJob:   stated.IsJob,
+		IsJob: stated.IsJob, SegmentDurationUs: stated.SegmentDuration.Microseconds(),
 		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
 	}
 	for _, track := range stated.Tracks {
@@ -54,7 +54,7 @@ func (x *Demand) Decode() (demand.Demand, error) {
 	stated := demand.Demand{
 		Title: x.GetTitle().Decode(), Rate: x.GetRate(), SourceCosts: x.GetSourceCosts(),
 		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
-		SinceSeek:    DecodeDuration(x.GetSinceSeekUs()),
+		SinceSeek: DecodeDuration(x.GetSinceSeekUs()), SegmentDuration: DecodeDuration(x.GetSegmentDurationUs()),
 		SegmentCount: x.GetSegmentCount(), CopiesAudio: x.GetCopiesAudio(), IsJob: x.GetIsJob(),
 		Session: demand.Session{
 			ID: demand.ID(x.GetSessionId()), Client: x.GetClient(), Stage: demand.Stage(x.GetStage()),

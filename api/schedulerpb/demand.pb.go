@@ -107,19 +107,20 @@ type Demand struct {
 	PositionUs int64                  `protobuf:"varint,4,opt,name=position_us,json=positionUs,proto3" json:"position_us,omitempty"`
 	Rate       float64                `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Three values for each window: tier, start index and end index.
-	Windows       []uint32 `protobuf:"varint,6,rep,packed,name=windows,proto3" json:"windows,omitempty"`
-	AgeUs         int64    `protobuf:"varint,7,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	SinceSeekUs   int64    `protobuf:"varint,8,opt,name=since_seek_us,json=sinceSeekUs,proto3" json:"since_seek_us,omitempty"`
-	SourceCosts   []byte   `protobuf:"bytes,10,opt,name=source_costs,json=sourceCosts,proto3" json:"source_costs,omitempty"`
-	SessionId     uint64   `protobuf:"varint,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Client        uint64   `protobuf:"fixed64,12,opt,name=client,proto3" json:"client,omitempty"`
-	Stage         uint32   `protobuf:"varint,13,opt,name=stage,proto3" json:"stage,omitempty"`
-	SessionState  uint32   `protobuf:"varint,14,opt,name=session_state,json=sessionState,proto3" json:"session_state,omitempty"`
-	SegmentCount  uint32   `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	CopiesAudio   bool     `protobuf:"varint,16,opt,name=copies_audio,json=copiesAudio,proto3" json:"copies_audio,omitempty"`
-	IsJob         bool     `protobuf:"varint,17,opt,name=is_job,json=isJob,proto3" json:"is_job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Windows           []uint32 `protobuf:"varint,6,rep,packed,name=windows,proto3" json:"windows,omitempty"`
+	AgeUs             int64    `protobuf:"varint,7,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	SinceSeekUs       int64    `protobuf:"varint,8,opt,name=since_seek_us,json=sinceSeekUs,proto3" json:"since_seek_us,omitempty"`
+	SourceCosts       []byte   `protobuf:"bytes,10,opt,name=source_costs,json=sourceCosts,proto3" json:"source_costs,omitempty"`
+	SessionId         uint64   `protobuf:"varint,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Client            uint64   `protobuf:"fixed64,12,opt,name=client,proto3" json:"client,omitempty"`
+	Stage             uint32   `protobuf:"varint,13,opt,name=stage,proto3" json:"stage,omitempty"`
+	SessionState      uint32   `protobuf:"varint,14,opt,name=session_state,json=sessionState,proto3" json:"session_state,omitempty"`
+	SegmentCount      uint32   `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	CopiesAudio       bool     `protobuf:"varint,16,opt,name=copies_audio,json=copiesAudio,proto3" json:"copies_audio,omitempty"`
+	IsJob             bool     `protobuf:"varint,17,opt,name=is_job,json=isJob,proto3" json:"is_job,omitempty"`
+	SegmentDurationUs int64    `protobuf:"varint,18,opt,name=segment_duration_us,json=segmentDurationUs,proto3" json:"segment_duration_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -262,6 +263,13 @@ func (x *Demand) GetIsJob() bool {
 		return x.IsJob
 	}
 	return false
+}
+
+func (x *Demand) GetSegmentDurationUs() int64 {
+	if x != nil {
+		return x.SegmentDurationUs
+	}
+	return 0
 }
 
 // NodeState is what a gateway or worker says about itself for the cluster status.
@@ -756,7 +764,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xeb\x03\n" +
+	"generation\"\x9b\x04\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -776,7 +784,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\rsession_state\x18\x0e \x01(\rR\fsessionState\x12#\n" +
 	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x12!\n" +
 	"\fcopies_audio\x18\x10 \x01(\bR\vcopiesAudio\x12\x15\n" +
-	"\x06is_job\x18\x11 \x01(\bR\x05isJobJ\x04\b\t\x10\n" +
+	"\x06is_job\x18\x11 \x01(\bR\x05isJob\x12.\n" +
+	"\x13segment_duration_us\x18\x12 \x01(\x03R\x11segmentDurationUsJ\x04\b\t\x10\n" +
 	"\"b\n" +
 	"\tNodeState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +

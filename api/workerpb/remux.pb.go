@@ -29,8 +29,6 @@ type RemuxRequest struct {
 	Index uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Make the segment ready before the response. It is false if the store already holds its digest.
 	ShouldPublish bool `protobuf:"varint,4,opt,name=should_publish,json=shouldPublish,proto3" json:"should_publish,omitempty"`
-	// Encode a replacement for the segment. The store then holds its bytes, never only its digest.
-	ShouldEncode bool `protobuf:"varint,5,opt,name=should_encode,json=shouldEncode,proto3" json:"should_encode,omitempty"`
 	// The caller has another worker to ask.
 	MayDecline bool `protobuf:"varint,6,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	// Build nothing, but wait for the pending_scan of the previous response, for at most half a second.
@@ -93,13 +91,6 @@ func (x *RemuxRequest) GetIndex() uint32 {
 func (x *RemuxRequest) GetShouldPublish() bool {
 	if x != nil {
 		return x.ShouldPublish
-	}
-	return false
-}
-
-func (x *RemuxRequest) GetShouldEncode() bool {
-	if x != nil {
-		return x.ShouldEncode
 	}
 	return false
 }
@@ -180,7 +171,7 @@ type RemuxResponse struct {
 	IsCommitted bool `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
 	// If it is set, no other field is.
 	Failure *schedulerpb.Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	// The segment cannot be copied, and needs a request with should_encode. If it is set, no other field is.
+	// The segment cannot be copied, so the caller demands its encode from a scheduler. If it is set, no other field is.
 	NeedsEncode bool `protobuf:"varint,5,opt,name=needs_encode,json=needsEncode,proto3" json:"needs_encode,omitempty"`
 	// The request had may_decline, and urgent encodes need all cores. If it is set, no other field is.
 	IsDeclined bool `protobuf:"varint,6,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
@@ -354,16 +345,15 @@ var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\x9b\x02\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xfc\x01\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12%\n" +
-	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12#\n" +
-	"\rshould_encode\x18\x05 \x01(\bR\fshouldEncode\x12\x1f\n" +
+	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12\x1f\n" +
 	"\vmay_decline\x18\x06 \x01(\bR\n" +
 	"mayDecline\x12;\n" +
-	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScan\"5\n" +
+	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScanJ\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
 	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xb4\x02\n" +

@@ -87,7 +87,8 @@ func (t Track) Kind() TrackKind { return TrackKind(t >> 8) }
 // Ordinal returns the zero-based number of the track within its kind.
 func (t Track) Ordinal() int { return int(t & 0xff) }
 
-// IsCopied reports whether the track holds packets of the source. Its segments are remuxed on request, and never scheduled.
+// IsCopied reports whether the track holds packets of the source. Its segments are remuxed on request,
+// and scheduled only if that fails.
 func (t Track) IsCopied() bool {
 	return t == TrackOriginal || t.Kind() == KindAudio && t&copiedFlag != 0
 }

@@ -9,9 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
@@ -23,14 +21,11 @@ import (
 )
 
 const (
-	replacementTimeout = 2 * time.Minute
 	// remuxesPerCore bounds the runnable goroutines, behind which heartbeats and responses wait.
 	remuxesPerCore = 64
 	// minFaultInterval makes one failed read, which several remuxes share, count as one fault.
 	minFaultInterval = time.Second
 )
-
-var errRequestEnded = errors.New("the request ended while its encode was queued")
 
 // Remuxer builds the segments of copied tracks. It follows executor.Executor.
 type Remuxer interface {
@@ -45,8 +40,6 @@ type remuxServer struct {
 
 	remuxer                              Remuxer
 	probeSlot                            *semaphore.Weighted
-	replacementSlot                      *semaphore.Weighted
-	replacements                         singleflight.Group
 	remuxPermits                         *fairshare.Semaphore[string]
 	isBusy                               func() bool
 	onFault                              func(message string)
@@ -59,10 +52,9 @@ func newRemuxServer(owner *worker, config Config) *remuxServer {
 	metrics := promauto.With(owner.node.Metrics)
 	return &remuxServer{
 		worker: owner, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
-		replacementSlot: semaphore.NewWeighted(1),
-		remuxPermits:    fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
-		faultLimiter:    rate.Sometimes{Interval: minFaultInterval},
-		remuxCount:      metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
+		remuxPermits: fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
+		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
+		remuxCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(
 			prometheus.CounterOpts{Name: "playhead_remux_bytes_total", Help: "Size of those segments."}),
 		declineCount: metrics.NewCounter(prometheus.CounterOpts{
@@ -80,8 +72,8 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	buildSegment := s.copySegment
 	if request.GetAwaitedScan() != nil {
 		buildSegment = s.runRequest
-	} else if s.load.requestCount.Add(1); request.GetShouldEncode() {
-		buildSegment = s.encodeReplacement
+	} else {
+		s.load.requestCount.Add(1)
 	}
 	response, err := buildSegment(ctx, request)
 	if ctx.Err() != nil {
@@ -115,26 +107,6 @@ func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRe
 func (s *remuxServer) runRequest(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
 	return s.remuxer.Remux(ctx, request,
 		s.newScanRequester(request.GetTitle().Decode(), segment.Track(request.GetTrack()), request.GetIndex(), 0))
-}
-
-// encodeReplacement runs one encode at a time, shared by all requests for its segment. An encode that
-// has started continues after they end, because that of a long GOP can outlast a gateway's request timeout.
-func (s *remuxServer) encodeReplacement(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
-	for {
-		result, err, _ := s.replacements.Do(key.String(), func() (any, error) {
-			if err := s.replacementSlot.Acquire(ctx, 1); err != nil {
-				return nil, errRequestEnded
-			}
-			defer s.replacementSlot.Release(1)
-			ctx, cancel := context.WithTimeout(s.lifetime, replacementTimeout)
-			defer cancel()
-			return s.runRequest(ctx, request)
-		})
-		if response, _ := result.(*workerpb.RemuxResponse); !errors.Is(err, errRequestEnded) || ctx.Err() != nil {
-			return proto.CloneOf(response), err // remuxCodec consumes each response.
-		}
-	}
 }
 
 // ReportFault implements workerpb.RemuxServiceServer.

@@ -37,7 +37,7 @@ The linked files and [bug-costly-segments-run-whole](costly-segments-run-whole.m
 | Stock players without CMCD | `TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity` |
 | Workers that cannot reach each other | `TestAJoinLeavesTimeToReplaceThePartOfAnUnreachableWorker` |
 | A source comparison delays its own title's next segment | `TestSlowComparisonMakesNoSegmentOfItsTitleLate`. After `chmod` of 2 GB in the page cache, 95% of it warm, the segment took 0.85 s instead of 0.19 s. No fix was tried: an earlier publish could mix two contents in one version. [Other titles no longer wait](source-comparison-stalls-other-titles.md) |
-| Replacements in an original are not split | `long_replacement_is_late` |
+| Replacements in an original are not split | [Fixed](long-replacement-is-late.md) |
 | A stock player gets 410 after a late change of parameter sets | `inherited_pps_before_audit`: the new version is what ends the wrong frames |
 
 ## No broken promise

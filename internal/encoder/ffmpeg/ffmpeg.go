@@ -215,7 +215,15 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 
 // JoinParts implements encoder.Encoder.
 func (e *Encoder) JoinParts(job encoder.Job, parts [][]byte) ([]byte, error) {
-	return transcode.JoinParts(job, parts)
+	joined, err := transcode.JoinParts(job, parts)
+	if err != nil || !job.Track.IsCopied() {
+		return joined, err
+	}
+	data, err := reader.DecodeTitleData(job.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	return buildReplacement(&data, job, joined)
 }
 
 // Close implements encoder.Encoder.

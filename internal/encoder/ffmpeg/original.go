@@ -90,12 +90,19 @@ func (r *titleReader) newRemuxSource() *remux.Source {
 // encodeReplacement encodes segments of segment.TrackOriginal that play between its copied ones.
 func (r *titleReader) encodeReplacement(ctx context.Context, job *transcode.Job) error {
 	replacementJob := *job
-	replacementJob.Emit = func(index uint32, encoded []byte) error {
-		data, err := r.Data.Remux.BuildReplacement(r.newRemuxSource(), job.Manifest.FindTrack(job.Track), index, encoded)
-		if err != nil {
-			return err
+	replacementJob.Emit = func(_ uint32, data []byte) (err error) {
+		if job.Part.IsWhole() {
+			if data, err = buildReplacement(&r.Data, job.Job, data); err != nil {
+				return err
+			}
 		}
 		return job.EmitNextSegment(data)
 	}
 	return transcode.EncodeReplacement(ctx, &replacementJob, *r.Data.Description.Video, r.Data.Remux.FindUnusedParameterID())
+}
+
+// buildReplacement gives the encoded frames of the first segment of job the timestamps and parameter sets of the original.
+func buildReplacement(data *reader.TitleData, job encoder.Job, encoded []byte) ([]byte, error) {
+	source := &remux.Source{Description: data.Description}
+	return data.Remux.BuildReplacement(source, job.Manifest.FindTrack(job.Track), job.Segments.Start, encoded)
 }

@@ -32,10 +32,30 @@ func (title *testTitle) buildOriginal(t *testing.T) (segments [][]byte, isReplac
 		if !errors.Is(err, media.ErrNeedsEncode) {
 			return data, err
 		}
-		isReplaced[int(index)] = true
+		if isReplaced[int(index)] = true; index%2 == 1 {
+			return title.encodeSplitReplacement(t, index)
+		}
 		encoded, err := title.encodeRun(t, segment.TrackOriginal, index, index+1)
 		return slices.Concat(encoded...), err
 	}), isReplaced
+}
+
+// encodeSplitReplacement joins three parts, of which one job encodes the last two.
+func (title *testTitle) encodeSplitReplacement(t *testing.T, index uint32) ([]byte, error) {
+	var parts [][]byte
+	whole := title.newJob(segment.TrackOriginal, index, index+1)
+	first, rest := whole, whole
+	first.Part = segment.NewEvenPart(0, 3)
+	rest.Part, rest.NextParts = segment.NewEvenPart(1, 3), []segment.Part{segment.NewEvenPart(2, 3)}
+	for _, job := range []encoder.Job{first, rest} {
+		if err := title.encoder.Encode(t.Context(), job, func(_ uint32, part []byte) error {
+			parts = append(parts, part)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return title.encoder.JoinParts(whole, parts)
 }
 
 func readClip(t *testing.T, clip *mediatest.Clip, extension, muxerOptions string) []byte {

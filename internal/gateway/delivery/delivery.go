@@ -3,7 +3,6 @@ package delivery
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +14,6 @@ import (
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
-	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -23,9 +21,6 @@ import (
 const (
 	// maxPrefetchCount bounds the copied segments that a gateway fetches at once without a request for them.
 	maxPrefetchCount = 4096
-	// replacementLookahead is the media time that is prefetched after a requested segment that needs an encode.
-	// The next ones often need one too, and one core encodes more slowly than a viewer watches.
-	replacementLookahead = 12 * time.Second
 )
 
 // Workers builds the segments of copied tracks, as workerclient.Pool does.
@@ -43,9 +38,11 @@ type Config struct {
 	Monitor *health.Monitor
 	// GetClusterContext returns a context that ends when the gateway is cut off from the store.
 	GetClusterContext func() context.Context
+	// StateDemand is sessions.Table.StateDemand.
+	StateDemand func(demand.Demand) (withdraw func())
 }
 
-// Originals delivers the segments of copied tracks, without a scheduler. It is safe for concurrent use.
+// Originals delivers the segments of copied tracks. Only a replacement needs a scheduler. It is safe for concurrent use.
 type Originals struct {
 	config          Config
 	prefetchPermits *semaphore.Weighted
@@ -60,17 +57,10 @@ func NewOriginals(config Config) *Originals {
 func (o *Originals) FetchSegment(
 	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, timeline segment.Timeline,
 ) (*storeview.Object, error) {
-	return title.FetchCopied(ctx, key, o.newRemux(titleID, key, timeline, func(current segment.TitleRef) {
-		start := timeline.GetStart(key.Index + 1)
-		o.PrefetchSegments(current, key.Track, timeline,
-			[]viewer.Interval{{Start: start, End: start + replacementLookahead, Tier: demand.Must}})
-	}))
+	return o.fetchOrReplace(ctx, title, titleID, key, timeline, 0)
 }
 
-// newRemux calls onReplacement before it has a segment encoded that cannot be copied.
-func (o *Originals) newRemux(
-	titleID string, key segment.Key, timeline segment.Timeline, onReplacement func(segment.TitleRef),
-) storeview.RemuxFunc {
+func (o *Originals) newRemux(titleID string, key segment.Key, timeline segment.Timeline) storeview.RemuxFunc {
 	return func(ctx context.Context, shouldPublish bool) (_ storeclient.Object, _ bool, err error) {
 		defer func(startedAt time.Time) {
 			if wait := time.Since(startedAt); shouldPublish && (err == nil || wait > demand.MustDeadline) {
@@ -85,17 +75,9 @@ func (o *Originals) newRemux(
 		if err != nil {
 			return storeclient.Object{}, false, err
 		}
-		sendRequest := func(shouldEncode bool) (storeclient.Object, bool, error) {
-			return o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
-				Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index,
-				ShouldPublish: shouldPublish, ShouldEncode: shouldEncode,
-			}, timeline.GetStart(key.Index))
-		}
-		if built, isCommitted, err := sendRequest(false); !errors.Is(err, media.ErrNeedsEncode) {
-			return built, isCommitted, err
-		}
-		onReplacement(title)
-		return sendRequest(true)
+		return o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
+			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index, ShouldPublish: shouldPublish,
+		}, timeline.GetStart(key.Index))
 	}
 }
 
@@ -105,22 +87,30 @@ func (o *Originals) PrefetchSegments(
 	title segment.TitleRef, track segment.Track, timeline segment.Timeline, intervals []viewer.Interval,
 ) {
 	for _, interval := range intervals {
-		last := timeline.FindIndex(interval.End - 1)
-		for index := timeline.FindIndex(interval.Start); interval.Tier == demand.Must && index <= last; index++ {
-			key, readiness := title.Key(track, index), o.config.View.AcquireTitle(title.ID, title.TitleVersion)
-			if readiness.IsReady(track, index) || !o.prefetchPermits.TryAcquire(1) {
-				readiness.Release()
-				continue
-			}
-			go func() {
-				defer readiness.Release()
-				defer o.prefetchPermits.Release(1)
-				ctx, cancel := context.WithTimeout(o.config.GetClusterContext(), viewer.RequestTimeout)
-				defer cancel()
-				// The next statement retries, and a request for the segment reports the cause.
-				_, _ = readiness.FetchCopied(ctx, key, o.newRemux(title.ID, key, timeline, func(segment.TitleRef) {}))
-			}()
+		if interval.Tier == demand.Must {
+			o.prefetchInterval(title, track, timeline, interval, interval.Start)
 		}
+	}
+}
+
+// prefetchInterval starts a fetch of each missing segment in interval, for a playhead at position.
+func (o *Originals) prefetchInterval(
+	title segment.TitleRef, track segment.Track, timeline segment.Timeline, interval viewer.Interval, position time.Duration,
+) {
+	for index, last := timeline.FindIndex(interval.Start), timeline.FindIndex(interval.End-1); index <= last; index++ {
+		key, readiness := title.Key(track, index), o.config.View.AcquireTitle(title.ID, title.TitleVersion)
+		if readiness.IsReady(track, index) || !o.prefetchPermits.TryAcquire(1) {
+			readiness.Release()
+			continue
+		}
+		go func() {
+			defer readiness.Release()
+			defer o.prefetchPermits.Release(1)
+			ctx, cancel := context.WithTimeout(o.config.GetClusterContext(), viewer.RequestTimeout)
+			defer cancel()
+			// The next statement retries, and a request for the segment reports the cause.
+			_, _ = o.fetchOrReplace(ctx, readiness, title.ID, key, timeline, max(timeline.GetStart(index)-position, 0))
+		}()
 	}
 }
 

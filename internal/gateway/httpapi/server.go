@@ -142,7 +142,7 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 		Config: config, authenticator: newAuthenticator(config.TokenKeys),
 		originals: delivery.NewOriginals(delivery.Config{
 			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
-			GetClusterContext: config.GetClusterContext,
+			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand,
 		}),
 	}
 	s.registerMetrics()

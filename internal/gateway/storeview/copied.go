@@ -26,7 +26,7 @@ func (t *Title) FetchCopied(ctx context.Context, key segment.Key, remux RemuxFun
 	if object, err := t.fetchFromPeer(ctx, key, ByteRange{}); object != nil || err != nil {
 		return object, err
 	}
-	return t.awaitFetch(ctx, fetchID{key, fromCluster}, func(ctx context.Context) (*Object, error) {
+	return t.awaitFetch(ctx, fetchID{key, fromRemux}, func(ctx context.Context) (*Object, error) {
 		object, err := t.loadCopied(ctx, key, remux)
 		if err != nil {
 			return nil, err

@@ -34,6 +34,7 @@ type fetchMode uint8
 const (
 	fromCluster fetchMode = iota
 	fromPeer
+	fromRemux
 	withoutRemux
 	fromSources
 )
@@ -70,15 +71,11 @@ func (t *Title) FetchRange(ctx context.Context, key segment.Key, requested ByteR
 func (t *Title) fetchStored(ctx context.Context, key segment.Key, onMissing func() error) (*Object, error) {
 	id := fetchID{key, fromCluster}
 	fetch, isReady := t.joinFetch(GetFlow(ctx), id, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
-		select {
-		case signal := <-fetch.signals:
-			if signal.err != nil {
-				return nil, signal.err
-			}
-			return t.readObject(ctx, key, signal.entry)
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		entry, err := fetch.waitForSignal(ctx)
+		if err != nil {
+			return nil, err
 		}
+		return t.readObject(ctx, key, entry)
 	})
 	defer t.leaveFetch(id, fetch)
 	if !isReady {
@@ -87,6 +84,31 @@ func (t *Title) fetchStored(ctx context.Context, key segment.Key, onMissing func
 		}
 	}
 	return fetch.waitForResult(ctx)
+}
+
+// WaitUntilReady returns when the segment of a copied track at key is ready, or its encode has failed.
+// Unlike Fetch it reads nothing, because the store can hold a digest record. stateDemand is called if the segment is missing.
+func (t *Title) WaitUntilReady(ctx context.Context, key segment.Key, stateDemand func()) error {
+	id := fetchID{key, fromCluster}
+	fetch, isReady := t.joinFetch(GetFlow(ctx), id, func(ctx context.Context, fetch *sharedFetch) (*Object, error) {
+		_, err := fetch.waitForSignal(ctx)
+		return nil, err
+	})
+	defer t.leaveFetch(id, fetch)
+	if !isReady {
+		stateDemand()
+	}
+	_, err := fetch.waitForResult(ctx)
+	return err
+}
+
+func (f *sharedFetch) waitForSignal(ctx context.Context) (*model.Entry, error) {
+	select {
+	case signal := <-f.signals:
+		return signal.entry, signal.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // awaitFetch returns the cached object, or the result of one call of load for all concurrent callers with the same id.

@@ -78,7 +78,7 @@ func (w *worker) getCostFactor() float64 {
 
 func (m *costModel) estimatePartCosts(first *cursor, holder *worker) (costs partCosts) {
 	preroll, id := describePreroll(first.viewer, first.index), first.track.id
-	workCost, readTime := float64(m.scaleWork(1, first.track, holder)), m.getReadTime(id, false)
+	workCost, readTime := float64(m.scaleWork(first.viewer.getDurationRatio(), first.track, holder)), m.getReadTime(id, false)
 	for unit := range costs.startCosts {
 		costs.startCosts[unit] = readTime + time.Duration(workCost*preroll.computeStartWork(unit))
 	}

@@ -26,6 +26,9 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 
 // computeMaxPartCount lets all segments of a must window find workers, with priority for the first.
 func (p *claimPlanner) computeMaxPartCount(first *cursor) int {
+	if first.track.id.IsCopied() {
+		return len(p.pool.targets) // The rest of the window is usually copied.
+	}
 	count := len(p.pool.targets) / 4
 	if first.isBlocking() {
 		count = len(p.pool.targets) / 2

@@ -208,7 +208,9 @@ func (d *Dispatcher) ApplyStoreEvent(now time.Duration, event model.Event) {
 		d.applySnapshot(changed, event.Ready)
 	case model.EventReady:
 		key := event.Entry.Key
-		d.costs.recordSize(key.Track, event.Entry.Size)
+		if !key.Track.IsCopied() {
+			d.costs.recordSize(key.Track, event.Entry.Size)
+		}
 		if key.Track == segment.TrackManifest && changed.isProbeUndone() {
 			d.restartWaits(changed)
 		}

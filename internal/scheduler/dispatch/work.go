@@ -57,7 +57,15 @@ func computeWork(owner *viewer, id segment.Track, planned step) float64 {
 	if !planned.isContinuation {
 		work += describePreroll(owner, planned.index).computeStartWork(int(start))
 	}
-	return work
+	return work * owner.getDurationRatio()
+}
+
+// getDurationRatio returns the media time of the viewer's segments, relative to segment.Duration. v may be nil.
+func (v *viewer) getDurationRatio() float64 {
+	if v == nil || v.SegmentDuration == 0 {
+		return 1
+	}
+	return float64(v.SegmentDuration) / float64(segment.Duration)
 }
 
 // getMeanSourceBytes returns the mean size of the segments that were first stated for the viewer's title.

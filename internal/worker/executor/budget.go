@@ -29,10 +29,7 @@ func scaleBudget(size int64, limit memory.Limit) int64 {
 }
 
 // computeRemuxWeight counts the segment three times: plain, sealed and as shards.
-func (e *Executor) computeRemuxWeight(job encoder.Job, isReplacement bool) int64 {
-	if isReplacement {
-		return 0 // Replacements run one at a time, and no copy may wait for one.
-	}
+func (e *Executor) computeRemuxWeight(job encoder.Job) int64 {
 	track := job.Manifest.FindTrack(job.Track)
 	timeline := job.Manifest.GetTimeline(track)
 	duration := timeline.GetStart(job.Segments.End) - timeline.GetStart(job.Segments.Start)

@@ -48,8 +48,6 @@ type Config struct {
 	// the writes. It is off by default because those segments then need the source and a worker. Turn it on if the
 	// source is durable: see journal/originals.md.
 	StoresOnlyDigests bool
-	// ReplacementThreads is encoder.Job.Threads for a segment of a copied track that needs an encode.
-	ReplacementThreads int
 	// TrustsOlderCopies is that of provenance.Config.
 	TrustsOlderCopies bool
 	// MemoryLimit sizes the caches and queues. Zero is no limit.

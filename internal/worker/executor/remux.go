@@ -24,9 +24,6 @@ func (e *Executor) Remux(
 		Title: request.GetTitle().Decode(), Track: segment.Track(request.GetTrack()),
 		Segments: segment.Range{Start: index, End: index + 1}, isRebuild: !request.GetShouldPublish(), RequestScan: requestScan,
 	}
-	if request.GetShouldEncode() {
-		task.OnHeld = func(bool) {} // A second encode would cost more than the wait.
-	}
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
 	}
@@ -40,16 +37,16 @@ func (e *Executor) Remux(
 		}
 		e.remuxCount.Add(1)
 		defer e.remuxCount.Add(-1)
-		weight := e.computeRemuxWeight(job, request.GetShouldEncode())
+		weight := e.computeRemuxWeight(job)
 		if err := e.remuxBudget.Acquire(ctx, task.Title.ID, weight); err != nil {
 			return err
 		}
 		defer e.remuxBudget.Release(task.Title.ID, weight)
-		if response.Data, err = e.buildCopiedSegment(ctx, task, job, request.GetShouldEncode()); err != nil {
+		if response.Data, err = e.buildCopiedSegment(ctx, task, job); err != nil {
 			return err
 		}
 		if stored := response.Data; request.GetShouldPublish() {
-			if e.config.StoresOnlyDigests && !request.GetShouldEncode() {
+			if e.config.StoresOnlyDigests {
 				stored = segment.EncodeDigestRecord(segment.ComputeDigest(stored))
 			}
 			winner, isWinner, err := e.commitObject(ctx, task, task.Title.Key(task.Track, index), stored)
@@ -70,21 +67,12 @@ func (e *Executor) Remux(
 	return response, err
 }
 
-func (e *Executor) buildCopiedSegment(
-	ctx context.Context, task Task, job encoder.Job, shouldEncode bool,
-) (built []byte, err error) {
+func (e *Executor) buildCopiedSegment(ctx context.Context, task Task, job encoder.Job) ([]byte, error) {
 	if task.isRebuild {
 		job.Scans = nil
 		return e.rebuildSegment(ctx, task, job)
-	} else if !shouldEncode {
-		return e.config.Encoder.Remux(ctx, job)
 	}
-	job.Threads = max(e.config.ReplacementThreads, 1)
-	err = e.config.Encoder.Encode(ctx, job, func(_ uint32, data []byte) error {
-		built = data
-		return nil
-	})
-	return built, err
+	return e.config.Encoder.Remux(ctx, job)
 }
 
 // Probe makes the manifest of title ready without a claim. It leaves a title with an unreadable chunk to the claims.

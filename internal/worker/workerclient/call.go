@@ -26,11 +26,8 @@ const (
 	maxDeclineCount = 2
 	// maxFailedSegments bounds Pool.failedWorkers.
 	maxFailedSegments = 10_000
-	// These are the expected durations for hedge.Run.
-	// That of a remux covers the authentication of a chunk, which a hedge cannot shorten.
-	expectedRemuxTime, expectedReplacementTime = 240 * time.Millisecond, 2 * time.Second
-	// replacementHedgesPerSecond refills the hedge credit, because only a hedge leaves a worker whose encode hangs.
-	replacementHedgesPerSecond = 0.5
+	// expectedRemuxTime is the duration for hedge.Run. It covers the authentication of a chunk, which a hedge cannot shorten.
+	expectedRemuxTime = 240 * time.Millisecond
 	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
 	timeoutLatencyRatio, minRequestTimeout = 10, 1500 * time.Millisecond
 )
@@ -55,7 +52,7 @@ type remuxCall struct {
 	lastFailure  error
 	// declined is asked again if no other worker is left.
 	declined *worker
-	// unanswered lists the requests for copies that have had no response, in the order of their start.
+	// unanswered lists the requests that have had no response, in the order of their start.
 	unanswered []sentRequest
 }
 
@@ -128,13 +125,9 @@ func (w *worker) reportFault(failure *schedulerpb.Failure) {
 
 // runHedged hedges a slow hedge too.
 func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, error) {
-	policy, expected := &c.pool.remuxHedging, expectedRemuxTime
-	if c.request.GetShouldEncode() {
-		policy, expected = &c.pool.replacementHedging, expectedReplacementTime
-	}
 	// hedgeCount excludes the hedges that have failed.
 	var hedgeCount atomic.Int32
-	return hedge.Run(ctx, policy, expected, func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
+	return hedge.Run(ctx, &c.pool.remuxHedging, expectedRemuxTime, func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
 		if isHedge {
 			hedgeCount.Add(1)
 			response, err := c.runHedged(ctx)
@@ -235,28 +228,26 @@ func (c *remuxCall) recordResponse(member *worker, response *workerpb.RemuxRespo
 func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *workerpb.RemuxResponse, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// An encode must neither delay copies nor count as their latency.
-	if startTime := time.Now(); !c.request.GetShouldEncode() {
-		c.recordRequest(member)
-		defer func() {
-			if response != nil {
-				c.recordResponse(member, response)
-			}
-			if !response.GetIsDeclined() {
-				c.pool.recordLatency(member, time.Since(startTime))
-			}
-		}()
-		timeout := max(timeoutLatencyRatio*time.Duration(c.pool.meanLatency.Load()), minRequestTimeout)
-		defer time.AfterFunc(timeout, func() {
-			if c.isUnhedged() {
-				cancel()
-			}
-		}).Stop()
-		if err := member.callPermits.Acquire(ctx, c.key.Title, 1); err != nil {
-			return nil, err
+	startTime := time.Now()
+	c.recordRequest(member)
+	defer func() {
+		if response != nil {
+			c.recordResponse(member, response)
 		}
-		defer member.callPermits.Release(c.key.Title, 1)
+		if !response.GetIsDeclined() {
+			c.pool.recordLatency(member, time.Since(startTime))
+		}
+	}()
+	timeout := max(timeoutLatencyRatio*time.Duration(c.pool.meanLatency.Load()), minRequestTimeout)
+	defer time.AfterFunc(timeout, func() {
+		if c.isUnhedged() {
+			cancel()
+		}
+	}).Stop()
+	if err := member.callPermits.Acquire(ctx, c.key.Title, 1); err != nil {
+		return nil, err
 	}
+	defer member.callPermits.Release(c.key.Title, 1)
 	response, err := workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
 	if err == nil {
 		c.pool.silentCheckCount.Store(0)

@@ -43,9 +43,9 @@ type Pool struct {
 	logger    *slog.Logger
 
 	// meanLatency is a moving average over the calls to all workers, in nanoseconds.
-	meanLatency                      atomic.Int64
-	remuxHedging, replacementHedging hedge.Policy
-	probes                           singleflight.Group
+	meanLatency  atomic.Int64
+	remuxHedging hedge.Policy
+	probes       singleflight.Group
 	// silentCheckCount is the number of calls of CheckContact since the last response of any worker.
 	silentCheckCount atomic.Int64
 	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others, while there are any.
@@ -71,8 +71,7 @@ type worker struct {
 func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *Pool {
 	return &Pool{
 		transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{},
-		replacementHedging: hedge.Policy{CreditPerSecond: replacementHedgesPerSecond},
-		failedWorkers:      otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
+		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/segment"
@@ -163,10 +164,12 @@ func TestACallLeavesAWorkerThatIsNoLongerHealthy(t *testing.T) {
 	addresses := slices.Collect(maps.Keys(pool.workers))
 	pool.SetWorkers(addresses[:1])
 	time.AfterFunc(300*time.Millisecond, func() { pool.SetWorkers(addresses[1:]) })
-	// The timeout precedes the hedge of a replacement.
-	ctx, cancel := context.WithTimeout(t.Context(), 2*expectedReplacementTime)
+	// The timeout precedes a hedge, and the end of a request that has none.
+	pool.meanLatency.Store(int64(time.Minute))
+	pool.remuxHedging.TakeCredit(hedge.MaxCredit)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
-	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{ShouldEncode: true}, 0)
+	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }
 

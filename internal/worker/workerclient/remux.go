@@ -24,15 +24,12 @@ const (
 
 // Remux returns the segment of request, which starts at position, and whether this call made it ready.
 // It tries other workers while they are slow or unreachable, until ctx is done.
-// After media.ErrNeedsEncode, the caller repeats the request with ShouldEncode.
+// It fails with media.ErrNeedsEncode if the segment cannot be copied.
 func (p *Pool) Remux(
 	ctx context.Context, request *workerpb.RemuxRequest, position time.Duration,
 ) (built storeclient.Object, isCommitted bool, err error) {
 	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
 	routingHash := uint64(key.Title.Version) + uint64(position/routingPeriod)
-	if request.GetShouldEncode() {
-		routingHash += uint64(key.Index) // Consecutive replacements are encoded in parallel.
-	}
 	for err == nil {
 		var response *workerpb.RemuxResponse
 		if response, err = p.sendHedged(ctx, request, key, routingHash); response.GetNeedsEncode() {

@@ -17,7 +17,8 @@ func (j *Job) computeRateLimit() (bitsPerSecond, bufferBits int) {
 			shortest = min(shortest, min(timeline.GetStart(index+1), timeline.End)-timeline.GetStart(index))
 		}
 		rate := replacementShare * float64(track.ComputeDeclaredPeak()) / 2
-		return int(rate), int(rate * shortest.Seconds())
+		start, end := j.Part.Select(0, int64(rate*shortest.Seconds())) // Each part has its own buffer.
+		return int(rate), int(end - start)
 	}
 	if peak := j.Manifest.FindLowestRenditionPeak(); peak > 0 && track.Track == j.Manifest.Tracks[0].Track {
 		track.BitsPerSecond = min(track.BitsPerSecond, int(float64(peak)/segment.PeakVideoRatio))

@@ -1,0 +1,61 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+const (
+	// replacementLookahead is the media time that is prefetched after a segment at a playhead that needs an encode.
+	// The next ones often need one too, and one core encodes more slowly than a viewer watches.
+	replacementLookahead = 12 * time.Second
+	// replacementRetention keeps the demand of a request that has ended, so that a long encode survives until the retry.
+	replacementRetention = 10 * time.Second
+	// typicalSourceBytes is segment.Duration of an original at 4 Mbit/s. The scheduler learns how far a title differs.
+	typicalSourceBytes = 1_000_000
+)
+
+// fetchOrReplace returns the segment at key, which a playhead reaches after lead. If it cannot be copied, a claim encodes it.
+func (o *Originals) fetchOrReplace(
+	ctx context.Context, readiness *storeview.Title, titleID string, key segment.Key, timeline segment.Timeline, lead time.Duration,
+) (*storeview.Object, error) {
+	remux := o.newRemux(titleID, key, timeline)
+	object, err := readiness.FetchCopied(ctx, key, remux)
+	if !errors.Is(err, media.ErrNeedsEncode) {
+		return object, err
+	}
+	title, err := o.config.Titles.RequireCurrentVersion(ctx, titleID, key.Title.Version)
+	if err != nil {
+		return nil, err
+	}
+	if err := readiness.WaitUntilReady(ctx, key, func() {
+		start, end := timeline.GetStart(key.Index), timeline.GetStart(key.Index+1)
+		withdraw := o.config.StateDemand(buildReplacementDemand(title, key, end-start, lead))
+		context.AfterFunc(ctx, func() { time.AfterFunc(replacementRetention, withdraw) })
+		if lead == 0 && end < timeline.End {
+			o.prefetchInterval(title, key.Track, timeline, viewer.Interval{Start: end, End: end + replacementLookahead}, start)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	return readiness.FetchCopied(ctx, key, remux)
+}
+
+// buildReplacementDemand returns the demand for the segment at key, which lasts duration. It belongs to no session,
+// because its viewer is admitted to the original, and so must not wait for an admission to encodes.
+func buildReplacementDemand(title segment.TitleRef, key segment.Key, duration, lead time.Duration) demand.Demand {
+	stated := viewer.BuildRequestDemand(viewer.Title{TitleRef: title}, key, 0, demand.Must, min(lead, demand.MustHorizon))
+	stated.Session.Stage, stated.SegmentDuration = demand.Playing, duration
+	// Each segment starts at a keyframe, so none has a pre-roll.
+	for range key.Index + 2 - demand.FindFirstSourceCost(stated.Position) {
+		stated.SourceCosts = stated.SourceCosts.Append(segment.SourceCost{Bytes: typicalSourceBytes})
+	}
+	return stated
+}
