@@ -252,7 +252,7 @@ paths:
 
 components:
   securitySchemes:
-    bearerToken: {type: http, scheme: bearer, bearerFormat: JWT, description: Required if the gateway has --token-keys.}
+    bearerToken: {type: http, scheme: bearer, bearerFormat: JWT, description: Required if the gateway has --token-keys or --token-jwks.}
     queryToken: {type: apiKey, in: query, name: token, description: The same token. Playlists pass it on to their URLs.}
 
   parameters:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/memory"
@@ -50,7 +51,12 @@ func newGatewayCommand() *cobra.Command {
 		"size of a gateway's segment cache; the default is a quarter of the memory limit or of the machine's memory")
 	flags.BoolVar(&config.SharesCache, "share-cache", true, "read ready segments through the caches of the other gateways")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "address for the other gateways (default: a free port)")
-	flags.StringVar(&config.TokenKeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
+	flags.StringVar(&config.Tokens.KeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
+	flags.StringVar(&config.Tokens.Provider.KeySetURL, "token-jwks", "", "URL of an identity provider's keys; makes tokens required")
+	flags.StringVar(&config.Tokens.Provider.Issuer, "token-issuer", "", `"iss" claim of that provider's tokens`)
+	flags.StringVar(&config.Tokens.Provider.Audience, "token-audience", token.Audience, `"aud" claim of that provider's tokens`)
+	flags.StringVar(&config.Tokens.RevocationsPath, "revoked-tokens", "", `file of "sub VALUE" and "jti VALUE" lines to refuse`)
+	flags.StringSliceVar(&config.Tokens.PublicDirectories, "public-directories", nil, "directories whose titles need no token")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
 	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
 		"addresses or networks of the proxies whose X-Forwarded-For header names the client")
@@ -58,6 +64,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.AccessLogPath, "access-log", "", "file that gets a JSON line for each request, or - for standard output")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "access-log"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))
+	cobra.CheckErr(cobra.MarkFlagFilename(flags, "revoked-tokens"))
 	return command
 }
 

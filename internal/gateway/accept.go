@@ -41,8 +41,8 @@ const (
 type filteringListener struct {
 	*net.TCPListener
 	table *sessions.Table
-	// tokenKeys is nil if every request is allowed.
-	tokenKeys *token.Keys
+	// tokens is nil if every request is allowed.
+	tokens *token.Verifier
 	// passed is nil unless sessions wait. It then has the descriptors of the connections that need a handler.
 	passed chan int
 	// prioritized has those of started sessions instead, which would otherwise time out behind a surge.
@@ -163,11 +163,11 @@ func (l *filteringListener) deferStatement(descriptor int, request []byte) bool 
 }
 
 func (l *filteringListener) isAuthorized(statement []byte) bool {
-	if l.tokenKeys == nil {
+	if l.tokens == nil {
 		return true
 	}
 	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(statement), len(statement)))
-	return err == nil && httpapi.IsStatementAuthorized(l.tokenKeys, request)
+	return err == nil && httpapi.IsStatementAuthorized(l.tokens, request)
 }
 
 var sessionNamePattern = regexp.MustCompile(`^[A-Z]+ (?:/v1/sessions/|\S*[?&]session=)([^/?& ]+)`)

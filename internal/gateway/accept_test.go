@@ -104,10 +104,10 @@ func TestSaturatedListenerDefersOnlyAuthorizedStatements(t *testing.T) {
 	listener, keyPath := newSaturatedListener(t), filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, keyfile.Create(keyPath, token.GenerateKey()))
 	var err error
-	listener.tokenKeys, err = token.Load(keyPath)
+	listener.tokens, err = token.NewVerifier(t.Context(), token.Config{KeysPath: keyPath}, discardLogger)
 	require.NoError(t, err)
 	formatHeader := func(titleID string, lifetime time.Duration) string {
-		text, err := listener.tokenKeys.Mint(token.Grant{TitleID: titleID, ExpiresAt: time.Now().Add(lifetime)})
+		text, err := listener.tokens.Keys.Mint(token.Grant{TitleID: titleID, ExpiresAt: time.Now().Add(lifetime)})
 		require.NoError(t, err)
 		return "Authorization: Bearer " + text + "\r\n"
 	}

@@ -63,8 +63,8 @@ type Config struct {
 	PeerListen  string
 	// Sealer protects what gateways send each other of encrypted titles. It is nil without segment keys.
 	Sealer storeclient.Sealer
-	// TokenKeysPath names the file of keys that verify tokens. If it is empty, every request is allowed.
-	TokenKeysPath string
+	// Tokens allows every request unless it has keys or a provider.
+	Tokens token.Config
 	// CORSOrigins lists the other origins whose pages may call the API.
 	CORSOrigins []string
 	// TrustedProxies lists the networks, in CIDR notation, whose X-Forwarded-For header names the client.
@@ -78,7 +78,7 @@ type Config struct {
 
 // Run serves viewers until ctx is done and the requests in progress have drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
-	tokenKeys, err := loadTokenKeys(n, config)
+	tokens, err := startVerifier(ctx, n, config)
 	trustedProxies, proxyErr := parseTrustedProxies(config.TrustedProxies)
 	if err := errors.Join(err, proxyErr, validateOrigins(config.CORSOrigins)); err != nil {
 		return err
@@ -125,6 +125,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	})
 	defer resolver.Close()
 	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
+	monitor.DescribeTokenFault = tokens.DescribeFault
 	contacts := startContacts(componentContext, &components, config.Store, router, workers, group)
 	contacts.GetSourceLinkContext = startConnectivity(componentContext, &components, httpapi.ErrNoSource,
 		newSourceLinkCheck(componentContext, monitor.IsSourceReadable, router.GetStatus))
@@ -135,7 +136,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 	api := httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
-		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, TokenKeys: tokenKeys,
+		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, Tokens: tokens,
 		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex,
 		TitleIndex: titleIndex, Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	}
@@ -155,8 +156,8 @@ func serveAPI(ctx context.Context, n *node.Node, config Config, api httpapi.Conf
 		return fmt.Errorf("--listen: %w", err)
 	}
 	n.SetReadinessCheck(checkReadiness)
-	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", api.TokenKeys != nil)
-	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: api.Sessions, tokenKeys: api.TokenKeys}
+	n.Logger.Info("gateway listening", "address", listener.Addr().String(), "requires_tokens", api.Tokens != nil)
+	listener = &filteringListener{TCPListener: listener.(*net.TCPListener), table: api.Sessions, tokens: api.Tokens}
 	return serveUntilDrained(ctx, allowOrigins(mux, config.CORSOrigins), listener, n.Logger)
 }
 
@@ -210,19 +211,13 @@ func parseTrustedProxies(texts []string) (networks []netip.Prefix, _ error) {
 	return networks, nil
 }
 
-func loadTokenKeys(n *node.Node, config Config) (*token.Keys, error) {
-	if config.TokenKeysPath != "" {
-		keys, err := token.Load(config.TokenKeysPath)
-		if err != nil {
-			return nil, fmt.Errorf("--token-keys: %w", err)
-		}
-		return keys, nil
-	}
-	if !rpc.IsLoopback(config.Listen) && !n.IsInsecure {
-		return nil, fmt.Errorf("--listen %s is not a loopback address: pass --token-keys, or --insecure to let anyone watch",
+func startVerifier(ctx context.Context, n *node.Node, config Config) (*token.Verifier, error) {
+	tokens, err := token.NewVerifier(ctx, config.Tokens, n.Logger)
+	if err == nil && tokens == nil && !rpc.IsLoopback(config.Listen) && !n.IsInsecure {
+		err = fmt.Errorf("--listen %s is not a loopback address: pass --token-keys or --token-jwks, or --insecure to let anyone watch",
 			config.Listen)
 	}
-	return nil, nil
+	return tokens, err
 }
 
 // workerStartTimeout is the time for which readiness waits for workers. Without them a gateway still serves ready segments.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -32,10 +33,10 @@ var discardLogger = slog.New(slog.DiscardHandler)
 
 func TestInvalidConfigNamesItsFlag(t *testing.T) {
 	for expected, config := range map[string]Config{
-		"pass --token-keys, or --insecure": {Listen: ":0"},
-		"--token-keys: ":                   {TokenKeysPath: t.TempDir()},
-		"--cors-origins":                   {Listen: "127.0.0.1:0", CORSOrigins: []string{"https://example.com/"}},
-		"--cache-bytes":                    {Listen: "127.0.0.1:0"},
+		"pass --token-keys or --token-jwks, or --insecure": {Listen: ":0"},
+		"--token-keys: ": {Tokens: token.Config{KeysPath: t.TempDir()}},
+		"--cors-origins": {Listen: "127.0.0.1:0", CORSOrigins: []string{"https://example.com/"}},
+		"--cache-bytes":  {Listen: "127.0.0.1:0"},
 	} {
 		require.ErrorContains(t, Run(t.Context(), node.New("gateway", discardLogger), config), expected)
 	}

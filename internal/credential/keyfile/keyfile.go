@@ -48,6 +48,15 @@ func Read(path string) (File, error) {
 	return File{path, lines}, err
 }
 
+// IterateLines yields the number and the text of each line that is not blank or a "#" comment.
+func (f File) IterateLines(yield func(int, string) bool) {
+	for index, line := range f.lines {
+		if line = strings.TrimSpace(line); line != "" && line[0] != '#' && !yield(index+1, line) {
+			return
+		}
+	}
+}
+
 // Parse returns the result of parseLine for each line of the file that is not
 // blank or a "#" comment, and fails if there is none. The errors of parseLine
 // must not quote the line.
@@ -62,13 +71,10 @@ func Parse[Key any](path string, parseLine func(line string) (Key, error)) ([]Ke
 // ParseFile is Parse for a result of Read.
 func ParseFile[Key any](file File, parseLine func(line string) (Key, error)) ([]Key, error) {
 	var keys []Key
-	for index, line := range file.lines {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-			continue
-		}
+	for number, line := range file.IterateLines {
 		key, err := parseLine(line)
 		if err != nil {
-			return nil, fmt.Errorf("key file %s, line %d: %w", file.path, index+1, err)
+			return nil, fmt.Errorf("key file %s, line %d: %w", file.path, number, err)
 		}
 		keys = append(keys, key)
 	}

@@ -1,5 +1,5 @@
-// Package token mints and verifies the JSON Web Tokens that grant access to one
-// title or to the operator endpoints. docs/security.md specifies the claims.
+// Package token mints and verifies the JSON Web Tokens that grant access to a title, to
+// directories or to the operator endpoints. docs/security.md specifies the claims.
 package token
 
 import (
@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -19,8 +21,9 @@ const (
 	MaxBytes = 8 << 10
 	// KeyPrefix starts each generated secret, and is part of it.
 	KeyPrefix = "PLAYHEAD-TOKEN-KEY-1-"
+	// Audience is the "aud" claim of the tokens of Keys.
+	Audience = "playhead"
 
-	audience       = "playhead"
 	operatorScope  = "operator"
 	minSecretBytes = 32
 	// clockSkew is the tolerated difference between the clocks of issuer and verifier.
@@ -32,31 +35,20 @@ var (
 	ErrMissing = errors.New("the request has no token")
 	ErrExpired = errors.New("the token has expired")
 	ErrInvalid = errors.New("the token is invalid")
+
+	errRevoked        = fmt.Errorf("%w: it has been revoked", ErrInvalid)
+	errOtherAlgorithm = fmt.Errorf("%w: its algorithm is not HS256 with --token-keys, or one of %s with --token-jwks",
+		ErrInvalid, providerAlgorithms)
 )
 
 // otherKeyPattern matches the keys of other files, one of which is public.
 var otherKeyPattern = regexp.MustCompile(`^(age1|AGE-SECRET-KEY-|PLAYHEAD-SEGMENT-KEY-)`)
 
-// Grant is the access that a token gives.
-type Grant struct {
-	// TitleID is the title that a playback token covers.
-	TitleID string
-	// IsOperator grants every title, the title list and the operator endpoints.
-	IsOperator bool
-	// Subject optionally identifies the viewer.
-	Subject   string
-	ExpiresAt time.Time
-}
-
-// AllowsTitle reports whether the grant covers the playlists, segments and demand of titleID.
-func (g Grant) AllowsTitle(titleID string) bool {
-	return g.IsOperator || (titleID != "" && g.TitleID == titleID)
-}
-
 type claims struct {
 	jwt.RegisteredClaims
-	Title string `json:"title,omitempty"`
-	Scope string `json:"scope,omitempty"`
+	Title     string           `json:"title,omitempty"`
+	Directory jwt.ClaimStrings `json:"directory,omitempty"`
+	Scope     any              `json:"scope,omitempty"`
 }
 
 // Keys signs with its first secret and verifies with any. It is safe for concurrent use.
@@ -82,15 +74,14 @@ func Load(path string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	parser := jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithAudience(audience),
-		jwt.WithExpirationRequired(), jwt.WithLeeway(clockSkew), jwt.WithStrictDecoding())
+	parser := newParser([]string{jwt.SigningMethodHS256.Name}, jwt.WithAudience(Audience))
 	return &Keys{secrets: jwt.VerificationKeySet{Keys: secrets}, parser: parser}, nil
 }
 
 // Mint returns a URL-safe token for grant.
 func (k *Keys) Mint(grant Grant) (string, error) {
-	payload := claims{Title: grant.TitleID, RegisteredClaims: jwt.RegisteredClaims{
-		Audience: []string{audience}, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
+	payload := claims{Title: grant.TitleID, Directory: grant.Directories.names, RegisteredClaims: jwt.RegisteredClaims{
+		Audience: []string{Audience}, Subject: grant.Subject, ID: grant.ID, ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
 	}}
 	if grant.IsOperator {
 		payload.Scope = operatorScope
@@ -100,6 +91,15 @@ func (k *Keys) Mint(grant Grant) (string, error) {
 
 // Verify returns the grant of text, or an error that wraps ErrMissing, ErrExpired or ErrInvalid.
 func (k *Keys) Verify(text string) (Grant, error) {
+	return parseGrant(k.parser, text, func(*jwt.Token) (any, error) { return k.secrets, nil })
+}
+
+func newParser(algorithms []string, options ...jwt.ParserOption) *jwt.Parser {
+	return jwt.NewParser(append(options,
+		jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithLeeway(clockSkew), jwt.WithStrictDecoding())...)
+}
+
+func parseGrant(parser *jwt.Parser, text string, findKey jwt.Keyfunc) (Grant, error) {
 	if text == "" {
 		return Grant{}, ErrMissing
 	}
@@ -107,32 +107,47 @@ func (k *Keys) Verify(text string) (Grant, error) {
 		return Grant{}, fmt.Errorf("%w: it is longer than %d bytes", ErrInvalid, MaxBytes)
 	}
 	var payload claims
-	if _, err := k.parser.ParseWithClaims(text, &payload, func(*jwt.Token) (any, error) { return k.secrets, nil }); err != nil {
-		return Grant{}, convertParseError(err)
+	hasValidAlgorithm := false
+	parsed, err := parser.ParseWithClaims(text, &payload, func(parsed *jwt.Token) (any, error) {
+		hasValidAlgorithm = true
+		return findKey(parsed)
+	})
+	if err != nil {
+		return Grant{}, convertParseError(err, hasValidAlgorithm)
 	}
+	// A provider lists all its scopes in the claim, in one string or as an array.
+	scopes := strings.Fields(strings.Trim(fmt.Sprint(payload.Scope), "[]"))
+	isOperator := payload.Scope == operatorScope ||
+		parsed.Method != jwt.SigningMethodHS256 && slices.Contains(scopes, operatorScope)
 	grant := Grant{
-		TitleID: payload.Title, IsOperator: payload.Scope == operatorScope,
-		Subject: payload.Subject, ExpiresAt: payload.ExpiresAt.Time,
+		TitleID: payload.Title, IsOperator: isOperator, Subject: payload.Subject, ID: payload.ID, ExpiresAt: payload.ExpiresAt.Time,
 	}
-	switch {
+	switch grant.Directories, err = ParseDirectories(payload.Directory); {
 	case time.Now().After(grant.ExpiresAt): // clockSkew applies only to "nbf".
 		return Grant{}, ErrExpired
-	case grant.TitleID == "" && !grant.IsOperator:
-		return Grant{}, fmt.Errorf(`%w: it has neither a "title" claim nor "scope": %q`, ErrInvalid, operatorScope)
+	case err != nil:
+		return Grant{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	case grant.TitleID == "" && grant.Directories.IsEmpty() && !grant.IsOperator:
+		return Grant{}, fmt.Errorf(`%w: it has neither a "title" or "directory" claim nor "scope": %q`, ErrInvalid, operatorScope)
 	}
 	return grant, nil
 }
 
 // convertParseError replaces the library's text, which can quote parts of the token.
-func convertParseError(err error) error {
+func convertParseError(err error, hasValidAlgorithm bool) error {
 	switch {
+	case errors.Is(err, jwt.ErrTokenMalformed):
+		return fmt.Errorf("%w: it is not a well-formed JWT", ErrInvalid)
+	case !hasValidAlgorithm:
+		return errOtherAlgorithm
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return ErrExpired
-	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
-		return fmt.Errorf("%w: it is not signed with HS256 and a configured token key", ErrInvalid)
+	case errors.Is(err, jwt.ErrTokenInvalidIssuer):
+		return fmt.Errorf(`%w: its "iss" differs from --token-issuer`, ErrInvalid)
 	case errors.Is(err, jwt.ErrTokenInvalidClaims):
-		return fmt.Errorf(`%w: expected "aud": %q, an "exp" claim and no future "nbf"`, ErrInvalid, audience)
+		return fmt.Errorf(`%w: expected an "exp" claim, no future "nbf", and "aud": %q or a provider's configured "aud" and "iss"`,
+			ErrInvalid, Audience)
 	default:
-		return fmt.Errorf("%w: it is not a well-formed JWT", ErrInvalid)
+		return fmt.Errorf("%w: it is not signed with a configured key", ErrInvalid)
 	}
 }

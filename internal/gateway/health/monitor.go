@@ -25,6 +25,8 @@ const (
 type Monitor struct {
 	// RemuxWaits holds the waits for copied segments that were not ready.
 	RemuxWaits RecentWaits
+	// DescribeTokenFault, if set before the first DescribeFault, is token.Verifier.DescribeFault.
+	DescribeTokenFault func() string
 
 	mutex       sync.Mutex
 	stalls      source.StallReporter
@@ -106,6 +108,8 @@ func (m *Monitor) DescribeFault() string {
 		return fmt.Sprintf("cannot read the source: %.300v", m.sourceErr)
 	case time.Since(m.respondedAt) < errorRetention:
 		return fmt.Sprintf("answers with %s: %.300v", problem.GetCode(m.responseErr), m.responseErr)
+	case m.DescribeTokenFault != nil && m.DescribeTokenFault() != "":
+		return m.DescribeTokenFault()
 	case stall != "":
 		return stall
 	case len(m.lostKeyIDs) > 0:

@@ -1,37 +1,21 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
-
-	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/token"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	grantCacheBytes         = 32 << 20
-	maxUnverifiedTokenBytes = 1 << 10
-)
-
-// authenticator verifies each token once: a player sends the same one with every request.
-type authenticator struct {
-	keys   *token.Keys
-	grants *otter.Cache[string, token.Grant]
-}
-
-func newAuthenticator(keys *token.Keys) *authenticator {
-	return &authenticator{keys: keys, grants: otter.Must(&otter.Options[string, token.Grant]{
-		MaximumWeight: grantCacheBytes,
-		Weigher:       func(text string, _ token.Grant) uint32 { return uint32(len(text)) },
-	})}
-}
+const maxUnverifiedTokenBytes = 1 << 10
 
 func findToken(header http.Header, query url.Values) string {
 	if scheme, credentials, _ := strings.Cut(header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
@@ -40,35 +24,56 @@ func findToken(header http.Header, query url.Values) string {
 	return query.Get("token")
 }
 
-// IsStatementAuthorized reports whether the token of request, a demand statement, covers its title. It reads the body.
-func IsStatementAuthorized(keys *token.Keys, request *http.Request) bool {
+// IsStatementAuthorized reports whether request, a demand statement, may name its title. It reads the body, and never waits.
+func IsStatementAuthorized(tokens *token.Verifier, request *http.Request) bool {
 	var document client.Demand
-	grant, err := keys.Verify(findToken(request.Header, parseQuery(request.URL.RawQuery)))
-	return err == nil && json.NewDecoder(request.Body).Decode(&document) == nil && grant.AllowsTitle(document.Title)
+	grant, _ := tokens.Verify(findToken(request.Header, parseQuery(request.URL.RawQuery)), false) // An invalid one grants nothing.
+	return json.NewDecoder(request.Body).Decode(&document) == nil &&
+		(grant.AllowsTitle(document.Title) || tokens.Public.ContainsTitle(document.Title))
 }
 
 // canPassOn reports whether a playlist, which repeats it for every segment, may hold the token text.
-func (a *authenticator) canPassOn(text string) bool {
-	if a.keys == nil {
+func (s *server) canPassOn(text string) bool {
+	if s.Tokens == nil {
 		return len(url.QueryEscape(text)) <= maxUnverifiedTokenBytes
 	}
-	_, err := a.verifyToken(text)
+	_, err := s.Tokens.Verify(text, true)
 	return err == nil
 }
 
-func (a *authenticator) verifyToken(text string) (token.Grant, error) {
-	if a.keys == nil {
-		return token.Grant{IsOperator: true}, nil
+// authenticate sets the grant of the call. With public directories, a call without a valid token goes on without a grant.
+func (s *server) authenticate(c *call) (err error) {
+	if s.Tokens == nil {
+		c.grant.IsOperator = true
+		return nil
 	}
-	if grant, isCached := a.grants.GetIfPresent(text); isCached && time.Now().Before(grant.ExpiresAt) {
-		return grant, nil
-	}
-	grant, err := a.keys.Verify(text)
-	if errors.Is(err, token.ErrExpired) {
-		return grant, problem.Errorf(codeTokenExpired, "%w", err)
+	c.public = s.Tokens.Public
+	if c.grant, err = s.Tokens.Verify(findToken(c.request.Header, c.query), true); errors.Is(err, token.ErrExpired) {
+		c.tokenErr = problem.Errorf(codeTokenExpired, "%w", err)
 	} else if err != nil {
-		return grant, problem.Errorf(codeUnauthorized, "%w", err)
+		c.tokenErr = problem.Errorf(codeUnauthorized, "%w", err)
 	}
-	a.grants.Set(strings.Clone(text), grant)
-	return grant, nil
+	if c.public.IsEmpty() {
+		return c.tokenErr
+	}
+	return nil
+}
+
+// refuseAccess returns the error for something that is not public, and that the grant does not cover.
+func (c *call) refuseAccess(format string, arguments ...any) error {
+	return cmp.Or[error](c.tokenErr, problem.Errorf(codeForbidden, format, arguments...))
+}
+
+// checkListing refuses a request for the title list unless all its possible results are covered by the grant, or public.
+func (c *call) checkListing(name string, query titleindex.Query) error {
+	isCovered := func(directories token.Directories) bool {
+		if name != "" {
+			return directories.ContainsTitle(segment.EncodeTitleID(name))
+		}
+		return query.ListingID == "" && c.query.Has("directory") && directories.ContainsDirectory(query.Directory)
+	}
+	if c.grant.IsOperator || isCovered(c.grant.Directories) || isCovered(c.public) {
+		return nil
+	}
+	return c.refuseAccess("/v1/titles requires an operator token, or a name or directory that the token's directories cover")
 }

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -9,23 +11,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/credential/token"
+	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 )
 
-func requireTokens(t testing.TB) func(*Config) {
+func requireTokens(t testing.TB, publicDirectories ...string) func(*Config) {
 	path := filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, keyfile.Create(path, token.GenerateKey()))
-	keys, err := token.Load(path)
+	tokens, err := token.NewVerifier(t.Context(), token.Config{KeysPath: path, PublicDirectories: publicDirectories}, nil)
 	require.NoError(t, err)
-	return func(config *Config) { config.TokenKeys = keys }
+	return func(config *Config) { config.Tokens = tokens }
 }
 
 func (h *harness) mintToken(grant token.Grant) string {
 	grant.ExpiresAt = time.Now().Add(time.Minute)
-	text, err := h.TokenKeys.Mint(grant)
+	text, err := h.Tokens.Keys.Mint(grant)
 	require.NoError(h, err)
 	return text
+}
+
+func formatRequest(route route) (url, body string) {
+	url = strings.NewReplacer(
+		"{id}", filmID, "{version}", film.Version.String(), "{track}", "360p", "{file}", "0.m4s", "{session_id}", "s",
+		"{job_id}", jobID,
+	).Replace(route.path) + "?position_s=0&title=" + filmID
+	body = map[string]string{
+		http.MethodPut: formatDemand(`"position_s": 0`), http.MethodPost: formatJob(`"kind": "index"`),
+	}[route.method]
+	return url, body
 }
 
 func TestEveryRouteChecksTheToken(t *testing.T) {
@@ -33,13 +49,7 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 		runTest(t, func(h *harness) {
 			h.publishSegment(0)
 			h.addOriginal()
-			url := strings.NewReplacer(
-				"{id}", filmID, "{version}", film.Version.String(), "{track}", "360p", "{file}", "0.m4s", "{session_id}", "s",
-				"{job_id}", jobID,
-			).Replace(route.path) + "?position_s=0&title=" + filmID
-			body := map[string]string{
-				http.MethodPut: formatDemand(`"position_s": 0`), http.MethodPost: formatJob(`"kind": "index"`),
-			}[route.method]
+			url, body := formatRequest(route)
 			playback, operator := h.mintToken(token.Grant{TitleID: filmID}), h.mintToken(token.Grant{IsOperator: true})
 			h.sendRequest(http.MethodPost, "/v1/jobs?token="+operator, formatJob(`"kind": "index"`))
 
@@ -91,4 +101,62 @@ func TestPlaylistsRepeatNoLongOrInvalidToken(t *testing.T) {
 		response := h.sendGet(url+"invalid", "Authorization", "Bearer "+h.mintToken(token.Grant{TitleID: filmID}))
 		require.Contains(h, response.Body.String(), "0.m4s\n")
 	}, requireTokens(t))
+}
+
+func (h *harness) mintDirectoryToken(names ...string) string {
+	directories, err := token.ParseDirectories(names)
+	require.NoError(h, err)
+	return h.mintToken(token.Grant{Directories: directories})
+}
+
+func TestEveryRouteChecksDirectoriesOfTokensAndPublicOnes(t *testing.T) {
+	for _, route := range routes {
+		for _, publicDirectory := range []string{"films", "film"} {
+			runTest(t, func(h *harness) {
+				h.publishSegment(0)
+				h.addOriginal()
+				url, body := formatRequest(route)
+				isForViewers := strings.Contains(route.path, "{") && !strings.HasPrefix(route.path, "/v1/jobs")
+				for text, refusal := range map[string]int{
+					h.mintDirectoryToken("music", "films"): 0, h.mintDirectoryToken("*"): 0, h.mintDirectoryToken("films/a"): 403,
+					h.mintToken(token.Grant{TitleID: "other"}): 403, "": 401, "invalid": 401,
+				} {
+					response := h.sendRequest(route.method, url+"&token="+text, body)
+					if isForViewers && (refusal == 0 || publicDirectory == "films" || route.method == http.MethodDelete) {
+						require.Less(h, response.Code, 300, url)
+					} else {
+						require.Equal(h, cmp.Or(refusal, 403), response.Code, url)
+					}
+					isSegment := strings.Contains(url, ".m4s") || strings.Contains(url, playlist.InitFileName)
+					require.Equal(h, isSegment && publicDirectory == "films",
+						strings.Contains(response.Header().Get("Cache-Control"), "public"), url)
+				}
+			}, requireTokens(t, publicDirectory))
+		}
+	}
+}
+
+func TestViewersListOnlyTheirDirectories(t *testing.T) {
+	var stopIndex context.CancelFunc
+	runTest(t, func(h *harness) {
+		defer stopIndex()
+		text := h.mintDirectoryToken("films")
+		for _, query := range []string{"directory=films", "directory=/films/&q=mp4", "name=films/a+b.mp4"} {
+			titles := decodeResponse[client.TitleList](h, h.sendGet("/v1/titles?"+query+"&token="+text)).Titles
+			require.Len(h, titles, 1)
+			require.Regexp(h, "^films/", titles[0].Name)
+			h.requireProblem(h.sendGet("/v1/titles?"+query), 401, "unauthorized")
+		}
+		require.Equal(h, 200, h.sendGet("/v1/titles?directory=open&q=mp4").Code)
+		for _, query := range []string{
+			"", "q=films", "directory=", "directory=films/..", "directory=films2", "directory=films&name=other.mp4",
+			"directory=films&listing_id=1",
+		} {
+			h.requireProblem(h.sendGet("/v1/titles?"+query+"&token="+text), 403, "forbidden")
+		}
+	}, requireTokens(t, "open"), func(config *Config) {
+		var ctx context.Context
+		ctx, stopIndex = context.WithCancel(context.Background())
+		config.TitleIndex = titleindex.New(ctx, directoryCatalog{"films", "films2", "open"}, 1<<20)
+	})
 }

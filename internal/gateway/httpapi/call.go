@@ -19,6 +19,8 @@ import (
 const (
 	maxSessionNameBytes = 128
 	maxTitleIDBytes     = len("~XX") * segment.MaxTitleNameBytes
+	// publicScope is the scope of the sessions without a token. No title or directory has that name.
+	publicScope = "/"
 )
 
 // ErrIsolated fails the requests that need another node while the gateway is cut off from the store.
@@ -36,7 +38,10 @@ type call struct {
 	request *http.Request
 	query   url.Values
 	grant   token.Grant
-	titleID string
+	public  token.Directories
+	// tokenErr is why the call has no grant.
+	tokenErr error
+	titleID  string
 	// requestedTitleID is set even if the grant does not allow the title.
 	requestedTitleID string
 	version          segment.TitleVersion
@@ -80,8 +85,8 @@ func parseQuery(text string) url.Values {
 
 // selectTitle sets titleID if the grant allows it. It refuses an overlong id, which caches would otherwise retain.
 func (c *call) selectTitle(id string) error {
-	if c.requestedTitleID = id; !c.grant.AllowsTitle(id) {
-		return problem.Errorf(codeForbidden, "the token does not cover title %.200q", id)
+	if c.requestedTitleID = id; !c.grant.AllowsTitle(id) && !c.public.ContainsTitle(id) {
+		return c.refuseAccess("the token does not cover title %.200q", id)
 	}
 	if len(id) > maxTitleIDBytes {
 		return problem.Errorf(problem.TitleNotFound, "title ID %.80q has %d bytes, expected at most %d", id, len(id), maxTitleIDBytes)
@@ -96,7 +101,10 @@ func (c *call) selectSession(name string) error {
 		return problem.Errorf(codeInvalidRequest,
 			"session ID %.40q has more than %d bytes or a control character", name, maxSessionNameBytes)
 	}
-	c.session.Scope, c.session.Name = c.grant.TitleID, name
+	c.session.Scope, c.session.Name = c.grant.TitleID+c.grant.Directories.String(), name
+	if c.tokenErr != nil {
+		c.session.Scope = publicScope
+	}
 	c.session.IsPlayer = c.query.Has(playerParameter)
 	return nil
 }

@@ -79,7 +79,7 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges
 	header["Etag"], header["Repr-Digest"] = object.ETag, object.ReprDigest
 	header["Cache-Control"] = cachePublicly
-	if object.IsSealed || s.TokenKeys != nil {
+	if object.IsSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID) {
 		header["Cache-Control"] = cachePrivately
 	}
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {

@@ -83,17 +83,16 @@ type Config struct {
 	AccessLog *slog.Logger
 	// TrustedProxies holds the addresses whose X-Forwarded-For header names the client.
 	TrustedProxies []netip.Prefix
-	// TokenKeys is nil if every request is allowed.
-	TokenKeys *token.Keys
+	// Tokens is nil if every request is allowed.
+	Tokens *token.Verifier
 	// SendBudget bounds the total size of the distinct segments that are being sent.
 	SendBudget *sendbudget.Budget
 }
 
 type server struct {
 	Config
-	authenticator *authenticator
-	counters      counters
-	originals     *delivery.Originals
+	counters  counters
+	originals *delivery.Originals
 }
 
 // access is the token that a route requires.
@@ -116,7 +115,7 @@ type route struct {
 const trackPath = "/v1/titles/{id}/{version}/{track}/"
 
 var routes = []route{
-	{http.MethodGet, "/v1/titles", accessOperator, (*server).listTitles, false},
+	{http.MethodGet, "/v1/titles", accessAnyToken, (*server).listTitles, false},
 	{http.MethodGet, "/v1/titles/{id}", accessTitle, (*server).getTitle, false},
 	{http.MethodGet, "/v1/titles/{id}/timeline", accessTitle, (*server).getTimeline, false},
 	{http.MethodGet, "/v1/titles/{id}/" + playlist.FileName, accessTitle, (*server).getMultivariantPlaylist, false},
@@ -139,7 +138,7 @@ var routes = []route{
 // RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
-		Config: config, authenticator: newAuthenticator(config.TokenKeys),
+		Config: config,
 		originals: delivery.NewOriginals(delivery.Config{
 			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
 			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand,
@@ -185,8 +184,7 @@ func selectRoute(candidates []route, c *call) (*route, error) {
 
 func (s *server) serveRoute(candidates []route, c *call) error {
 	request := c.request
-	var err error
-	if c.grant, err = s.authenticator.verifyToken(findToken(request.Header, c.query)); err != nil {
+	if err := s.authenticate(c); err != nil {
 		return err
 	}
 	route, err := selectRoute(candidates, c)
@@ -198,7 +196,7 @@ func (s *server) serveRoute(candidates []route, c *call) error {
 	}
 	c.session.Client = hashClient(c.grant.Subject, findClientAddress(request, s.TrustedProxies))
 	if route.access == accessOperator && !c.grant.IsOperator {
-		return problem.Errorf(codeForbidden, "%s requires an operator token", route.path)
+		return c.refuseAccess("%s requires an operator token", route.path)
 	}
 	if route.access == accessTitle {
 		if err := c.selectTitle(request.PathValue("id")); err != nil {

@@ -37,15 +37,16 @@ func parseLimit(c *call, defaultLimit int) (int, error) {
 
 func (s *server) listTitles(c *call) error {
 	limit, err := parseLimit(c, defaultPageSize)
-	if err != nil {
-		return err
-	}
 	query := titleindex.Query{
 		Directory: unescapeDirectory(c.query.Get("directory")), Text: c.query.Get("q"),
 		Cursor: c.query.Get("cursor"), Limit: limit, ListingID: c.query.Get("listing_id"),
 	}
+	name := c.query.Get("name")
+	if err := cmp.Or(c.checkListing(name, query), err); err != nil {
+		return err
+	}
 	var page titleindex.Page
-	switch name := c.query.Get("name"); {
+	switch {
 	case name != "":
 		page.Titles, err = s.lookUpName(c, name)
 	case max(len(query.Text), len(query.Directory)) > segment.MaxTitleNameBytes:

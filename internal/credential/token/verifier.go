@@ -1,0 +1,111 @@
+package token
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+)
+
+const (
+	grantCacheBytes = 32 << 20
+	// grantCacheLifetime bounds the time for which a token outlasts the removal of its key.
+	grantCacheLifetime = time.Minute
+)
+
+// Config holds the settings that decide which tokens are valid, and which titles need none.
+type Config struct {
+	// KeysPath names a file for Load. RevocationsPath names a list of "sub" and "jti" values. Both can be empty.
+	KeysPath, RevocationsPath string
+	Provider                  ProviderConfig
+	PublicDirectories         []string
+}
+
+// Verifier checks the signature of each token once, since a player sends it with every request. It is safe for concurrent use.
+type Verifier struct {
+	// Keys is nil without Config.KeysPath.
+	Keys *Keys
+	// Public holds the titles that need no token.
+	Public Directories
+
+	provider    *provider
+	revocations revocationList
+	grants      *otter.Cache[string, cachedGrant]
+}
+
+type cachedGrant struct {
+	Grant
+	validUntil time.Time
+}
+
+// NewVerifier returns nil if config requires no tokens. The verifier follows the provider and the revocations until ctx is done.
+func NewVerifier(ctx context.Context, config Config, logger *slog.Logger) (_ *Verifier, err error) {
+	if config.Provider.KeySetURL == "" && config.Provider.Issuer != "" {
+		return nil, errors.New("--token-issuer requires --token-jwks")
+	} else if config.KeysPath == "" && config.Provider.KeySetURL == "" {
+		if config.RevocationsPath != "" || len(config.PublicDirectories) > 0 {
+			return nil, errors.New("--revoked-tokens and --public-directories require --token-keys or --token-jwks")
+		}
+		return nil, nil
+	}
+	v := &Verifier{revocations: revocationList{path: config.RevocationsPath}, grants: otter.Must(&otter.Options[string, cachedGrant]{
+		MaximumWeight: grantCacheBytes, Weigher: func(text string, _ cachedGrant) uint32 { return uint32(len(text)) },
+	})}
+	if v.Public, err = ParseDirectories(config.PublicDirectories); err != nil {
+		return nil, fmt.Errorf("--public-directories: %w", err)
+	}
+	if config.KeysPath != "" {
+		if v.Keys, err = Load(config.KeysPath); err != nil {
+			return nil, fmt.Errorf("--token-keys: %w", err)
+		}
+	}
+	if config.Provider.KeySetURL != "" {
+		if v.provider, err = newProvider(ctx, config.Provider, logger); err != nil {
+			return nil, fmt.Errorf("--token-jwks: %w", err)
+		}
+	}
+	if config.RevocationsPath != "" {
+		entries, err := v.revocations.readEntries()
+		if err != nil {
+			return nil, fmt.Errorf("--revoked-tokens: %w", err)
+		}
+		v.revocations.entries.Store(&entries)
+		go v.revocations.followFile(ctx, logger)
+	}
+	return v, nil
+}
+
+// Verify is Keys.Verify for all configured keys. It can wait for the identity provider only if mayFetch.
+func (v *Verifier) Verify(text string, mayFetch bool) (_ Grant, err error) {
+	cached, isCached := v.grants.GetIfPresent(text)
+	if now := time.Now(); !isCached || !now.Before(cached.validUntil) {
+		err = errOtherAlgorithm
+		if v.Keys != nil {
+			cached.Grant, err = v.Keys.Verify(text)
+		}
+		if v.provider != nil && errors.Is(err, errOtherAlgorithm) {
+			cached.Grant, err = v.provider.verifyToken(text, mayFetch)
+		}
+		if err != nil {
+			return Grant{}, err
+		}
+		cached.validUntil = now.Add(min(grantCacheLifetime, cached.ExpiresAt.Sub(now)))
+		v.grants.Set(strings.Clone(text), cached)
+	}
+	if err := v.revocations.checkGrant(cached.Grant); err != nil {
+		return Grant{}, err
+	}
+	return cached.Grant, nil
+}
+
+// DescribeFault returns "" unless a revocation may be missing. v can be nil.
+func (v *Verifier) DescribeFault() (fault string) {
+	if v != nil {
+		fault, _ = v.revocations.fault.Load().(string)
+	}
+	return fault
+}
