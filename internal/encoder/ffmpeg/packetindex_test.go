@@ -36,7 +36,9 @@ func (title *testTitle) removePacketIndex(t testing.TB) *testTitle {
 }
 
 // requireSameOutput compares each segment of title with that of the same title without its packet index.
-func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
+// intactSource is nil, or the source before it was damaged. Audio may then equal that source's instead: a job closes
+// a gap of under 15 ms, and one that seeks starts earlier, so it can be early where the indexed one is exact.
+func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand, intactSource []byte) {
 	t.Helper()
 	title.threadCount = 1
 	unindexed, track := title.removePacketIndex(t), segment.Track360p
@@ -45,15 +47,11 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
 		expectedSamples := decodeSamples(t, unindexed.encodeTrack(t, firstAudioTrack, 1))
 		samples := decodeSamples(t, title.encodeTrack(t, firstAudioTrack, 1))
 		require.Len(t, samples, len(expectedSamples))
-		// Two encodes differ in their quantization noise. A shift by two samples exceeds it.
-		const windowLength = 1024
-		for start := 0; start+windowLength <= len(samples); start += windowLength {
-			var energy float64
-			for index := start; index < start+windowLength; index++ {
-				energy += math.Pow(float64(samples[index]-expectedSamples[index]), 2)
-			}
-			require.Less(t, math.Sqrt(energy/windowLength), 0.02, "RMS error at %f s", float64(start)/48000)
+		intactSamples := expectedSamples
+		if intactSource != nil {
+			intactSamples = decodeSamples(t, newTestTitle(t, intactSource).indexSource(t).encodeTrack(t, firstAudioTrack, 1))
 		}
+		requireSameAudio(t, samples, expectedSamples, intactSamples)
 	}
 	// The ffmpeg program encodes the same pictures to the same bytes.
 	title.openEncoder(t, Config{})
@@ -64,6 +62,27 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand) {
 	}
 	title.encodeWithInit(t, title.Manifest.Tracks[len(title.Manifest.Tracks)-1].Track, 1)
 	require.Equal(t, fmt.Sprint(decodeFrameNumbers(t, expected)), fmt.Sprint(decodeFrameNumbers(t, actual)))
+}
+
+// requireSameAudio requires each window of samples to equal that of seekSamples or of intactSamples. Where those two differ,
+// one window may equal neither: AAC blends two jobs with different offsets, and a damaged frame has no exact counterpart.
+func requireSameAudio(t *testing.T, samples, seekSamples, intactSamples []float32) {
+	// Two encodes differ in their quantization noise. A shift by two samples exceeds it.
+	const windowLength, maxError = 1024, 0.02
+	for start, wasEqual := 0, true; start+windowLength <= len(samples); start += windowLength {
+		computeError := func(a, b []float32) float64 {
+			var energy float64
+			for index := start; index < start+windowLength; index++ {
+				energy += math.Pow(float64(a[index]-b[min(index, len(b)-1)]), 2)
+			}
+			return math.Sqrt(energy / windowLength)
+		}
+		rmsError := min(computeError(samples, seekSamples), computeError(samples, intactSamples))
+		if !wasEqual || computeError(seekSamples, intactSamples) < maxError {
+			require.Less(t, rmsError, maxError, "RMS error at %f s", float64(start)/48000)
+		}
+		wasEqual = rmsError < maxError
+	}
 }
 
 // generateFieldStream returns H.264 whose numbered frames are pairs of uncompressed field pictures.
@@ -138,7 +157,8 @@ func removeTimestamps(header []byte) {
 }
 
 // drawMPEGSource returns a transport or program stream of the test signal, with faults that recordings have.
-func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
+// intact is nil unless bytes were lost or changed.
+func drawMPEGSource(t *testing.T, random *rand.Rand) (data, intact []byte) {
 	codec := drawElement(random, h264Codec, h264Codec, videoCodecs[3], videoCodecs[4])
 	source := signal{
 		extension: drawElement(random, "ts", "ts", "ts", "m2ts"), frameRate: drawElement(random, broadcastFrameRates...),
@@ -167,7 +187,7 @@ func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
 		return source.generateSource(t)
 	}
 	const secondsBeforeWraparound = 95439
-	data := generate(drawElement(random, 0, 1000*random.Float64(), secondsBeforeWraparound))
+	data = generate(drawElement(random, 0, 1000*random.Float64(), secondsBeforeWraparound))
 	fault := drawElement(random, "", "", "join", "join", "cut", "loss", "noise", "outlier", "untimed")
 	t.Log("fault:", fault)
 	switch position := len(data) * (20 + random.IntN(60)) / 100 / (188 * 192) * (188 * 192); fault {
@@ -176,8 +196,10 @@ func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
 	case "cut":
 		data = data[position/2:]
 	case "loss":
+		intact = slices.Clone(data)
 		data = slices.Delete(data, position, position+drawElement(random, 188, 192, 1880, 77))
 	case "noise":
+		intact = slices.Clone(data)
 		for range 4 {
 			data[position+random.IntN(len(data)-position)] ^= 0x10
 		}
@@ -192,7 +214,7 @@ func drawMPEGSource(t *testing.T, random *rand.Rand) []byte {
 			}
 		})
 	}
-	return data
+	return data, intact
 }
 
 func TestRandomAccessByPacketIndexMatchesSeeks(t *testing.T) {
@@ -201,7 +223,8 @@ func TestRandomAccessByPacketIndexMatchesSeeks(t *testing.T) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))
-			newTestTitle(t, drawMPEGSource(t, random)).indexSource(t).requireSameOutput(t, random)
+			data, intact := drawMPEGSource(t, random)
+			newTestTitle(t, data).indexSource(t).requireSameOutput(t, random, intact)
 		})
 	}
 }
@@ -228,7 +251,7 @@ func TestRandomAccessToFieldsByPacketIndexMatchesSeeks(t *testing.T) {
 			t.Parallel()
 			title := newTestTitle(t, data).indexSource(t)
 			title.requireIndexedJobs(t)
-			title.requireSameOutput(t, rand.New(rand.NewPCG(0, 0)))
+			title.requireSameOutput(t, rand.New(rand.NewPCG(0, 0)), nil)
 		})
 	}
 }
@@ -248,7 +271,7 @@ func TestRandomAccessToMXFByPacketIndexMatchesSeeks(t *testing.T) {
 			data, err := reader.DecodeTitleData(title.Manifest)
 			require.NoError(t, err)
 			require.Len(t, data.MXF, len(data.Description.ListMediaStreams()))
-			title.requireSameOutput(t, random)
+			title.requireSameOutput(t, random, nil)
 			require.Empty(t, title.warnings.String())
 		})
 	}
