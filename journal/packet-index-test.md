@@ -35,7 +35,7 @@ Two faults appeared:
 - **LATM never used its index.** libav maps stream type 0x11 to no codec, so each job failed, logged a warning and let ffmpeg seek. The differential test
   thus compared a seek with a seek. LATM is no longer indexed, and `TestIndexedAudioNeedsNoSecondAttempt` checks the log for each codec.
 - **A new version for a chunk that had not returned.** The pass recorded the chunk as unread, and a later job found it in the worker's block cache, so the
-  title's URLs answered 410. The check now has its own cache. The cache of AES-GCM ciphertext can still hold such a chunk; that was not tried.
+  title's URLs answered 410. The check now has its own cache. The cache of AES-GCM ciphertext had [the same fault](s3-client.md#a-missing-chunk-in-the-ciphertext-cache).
 
 ## The differences that the differential test had found
 - **Seed 224** differs in one frame of the first differing segment, 178 or a repeat of 177. All others there are equal. That fits concealment.

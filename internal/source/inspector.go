@@ -8,12 +8,17 @@ import (
 // ErrEmptyDirectory is the cause for a directory that cannot be told from the mount point of a disk that was never mounted.
 var ErrEmptyDirectory = errors.New("the directory is empty, so it counts as not mounted")
 
+// ErrThrottled is the cause of a request that the source has refused because it gets too many.
+var ErrThrottled = errors.New("the source asks for fewer requests")
+
 // ArchivedSidecarsSeparator follows, in a sidecar revision, the revision that the sidecars have while none is archived.
 const ArchivedSidecarsSeparator = "+"
 
 // Inspector is a Catalog whose titles can change in ways that their revision does
 // not show. Its methods need no decryption key.
 type Inspector interface {
+	// IsRemote reports whether each call costs a request.
+	IsRemote() bool
 	// IsEncrypted reports whether File.IsEncrypted would be true for the title.
 	IsEncrypted(ctx context.Context, name string) (bool, error)
 	// GetSidecarRevision returns a token that changes whenever a sidecar of the

@@ -83,6 +83,26 @@ func MarkDeferrable(ctx context.Context) context.Context {
 // IsDeferrable reports whether ctx derives from a result of MarkDeferrable.
 func IsDeferrable(ctx context.Context) bool { return ctx.Value(deferrableKey{}) != nil }
 
+type backgroundKey struct{}
+
+// MarkBackground returns a context whose reads pause while the source asks for fewer requests.
+func MarkBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// IsBackground reports whether ctx derives from a result of MarkBackground.
+func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
+
+type uncachedKey struct{}
+
+// MarkUncached returns a context whose reads take no ciphertext from a cache.
+func MarkUncached(ctx context.Context) context.Context {
+	return context.WithValue(ctx, uncachedKey{}, true)
+}
+
+// IsUncached reports whether ctx derives from a result of MarkUncached.
+func IsUncached(ctx context.Context) bool { return ctx.Value(uncachedKey{}) != nil }
+
 type singleUseKey struct{}
 
 // MarkSingleUse returns a context for reads whose neighboring bytes no other worker is expected to need soon.

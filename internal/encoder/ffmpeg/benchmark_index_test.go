@@ -32,6 +32,10 @@ func (d *memoryDigests) LoadRecord(_ context.Context, number uint32) []byte {
 	return data
 }
 
+func (d *memoryDigests) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
+	return d.LoadRecord(ctx, number), nil
+}
+
 func (d *memoryDigests) SaveRecord(_ context.Context, number uint32, record []byte) error {
 	d.Store(number, record)
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
@@ -19,6 +20,8 @@ const (
 	statusRefreshInterval = 10 * time.Second
 	statusLifetime        = 45 * time.Second
 	statusRetryInterval   = 2 * time.Second
+	// remoteRefreshInterval replaces statusRefreshInterval if each reload costs requests. See journal/s3-client.md.
+	remoteRefreshInterval = 41 * time.Second
 )
 
 // Status is the state of a title in the source. It is zero if that is unknown.
@@ -137,10 +140,21 @@ func (t *Tracker) LookUpStatus(ctx context.Context, id string) *Observation[Stat
 	switch age := time.Since(status.observedAt); {
 	case age >= statusLifetime, status.Err == nil && !status.Value.HasTitle():
 		return t.statuses.reloadValue(ctx, id, sourceWaitTimeout)
-	case age >= statusRefreshInterval, status.Err != nil && age >= statusRetryInterval:
+	case age >= t.selectRefreshInterval(status):
 		t.statuses.reloadValue(ctx, id, 0)
 	}
 	return status
+}
+
+// selectRefreshInterval retries a failure early, unless the source is throttling and the title can play without an answer.
+func (t *Tracker) selectRefreshInterval(status *Observation[Status]) time.Duration {
+	switch {
+	case status.Err != nil && !(status.Value.HasTitle() && errors.Is(status.Err, source.ErrThrottled)):
+		return statusRetryInterval
+	case t.inspector != nil && t.inspector.IsRemote() && !status.Value.IsNewerThanMarkers():
+		return remoteRefreshInterval
+	}
+	return statusRefreshInterval
 }
 
 func (t *Tracker) loadStatus(ctx context.Context, id string, previous Status) (Status, error) {

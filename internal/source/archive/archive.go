@@ -74,6 +74,8 @@ type Catalog struct {
 	blocks      *blockcache.Cache
 	sliceHolder *sealed.SliceHolder
 	gcm         *sealed.GCMReader
+	// throttler is nil for a directory.
+	throttler objectstore.Throttler
 	// manifests is nil without Config.ManifestLocation.
 	manifests objectstore.Store
 	// sourceDirectory and manifestDirectory are nil unless those stores are directories.
@@ -104,6 +106,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 	}
 	identities = append(identities, config.Identities...)
 	sourceDirectory, _ := store.(objectstore.DirectoryInspector)
+	throttler, _ := store.(objectstore.Throttler)
 	var manifests objectstore.Store
 	if config.ManifestLocation != "" {
 		if manifests, err = objectstore.Open(objectstore.Config{Location: config.ManifestLocation}); err != nil {
@@ -128,7 +131,7 @@ func New(store objectstore.Store, config Config) (*Catalog, error) {
 			MaximumWeight: fileCacheBytes, Weigher: func(_ objectstore.Object, opened *file) uint32 { return opened.memoryBytes },
 		}),
 	}
-	catalog.StallReporter, catalog.sourceDirectory = monitored, sourceDirectory
+	catalog.StallReporter, catalog.sourceDirectory, catalog.throttler = monitored, sourceDirectory, throttler
 	catalog.manifestDirectory, _ = manifests.(objectstore.DirectoryInspector)
 	metrics := promauto.With(config.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_source_cache_bytes", Help: "Source bytes cached in memory."},

@@ -77,7 +77,18 @@ func (c *Catalog) openChunkedTitle(ctx context.Context, object objectstore.Objec
 	return opened, nil
 }
 
+// pauseBackgroundRead precedes the loads that readers share, so that no urgent read waits for a paused one.
+func (c *Catalog) pauseBackgroundRead(ctx context.Context) error {
+	if c.throttler == nil || !source.IsBackground(ctx) {
+		return nil
+	}
+	return c.throttler.WaitForHeadroom(ctx)
+}
+
 func (f *file) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	if err := f.catalog.pauseBackgroundRead(ctx); err != nil {
+		return 0, err
+	}
 	if pass := sequential.FindPass(ctx); pass != nil {
 		if count, isHandled, err := pass.ReadAt(f, buffer, offset); isHandled {
 			return count, err
@@ -88,10 +99,18 @@ func (f *file) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 
 // LoadPieces implements sequential.Content.
 func (f *file) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece] {
+	pieces := sequential.LoadRange(ctx, source.Range{End: f.Size()}, f.LoadBlocks)
 	if title, isChunked := f.Content.(*sealed.ChunkedTitle); isChunked {
-		return title.LoadPieces(ctx)
+		pieces = title.LoadPieces(ctx)
 	}
-	return sequential.LoadRange(ctx, source.Range{End: f.Size()}, f.LoadBlocks)
+	return func(yield func(sequential.Piece) bool) {
+		for piece := range pieces {
+			if !yield(piece) {
+				return
+			}
+			_ = f.catalog.pauseBackgroundRead(ctx) // If ctx has ended, the next piece fails.
+		}
+	}
 }
 
 func (f *file) IsEncrypted() bool { return f.identityID != "" }

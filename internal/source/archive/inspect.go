@@ -19,6 +19,9 @@ import (
 // parallelSidecarStats is the number of sidecars whose revision is read at a time.
 const parallelSidecarStats = 8
 
+// IsRemote implements source.Inspector.
+func (c *Catalog) IsRemote() bool { return c.store.IsRemote() }
+
 // IsEncrypted implements source.Inspector.
 func (c *Catalog) IsEncrypted(ctx context.Context, name string) (bool, error) {
 	if err := checkTitleName(name); err != nil || sealed.IsEncryptedName(name) {

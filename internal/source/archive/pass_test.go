@@ -32,6 +32,10 @@ func (s *memoryDigestStore) LoadRecord(_ context.Context, number uint32) []byte 
 	return record
 }
 
+func (s *memoryDigestStore) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
+	return s.LoadRecord(ctx, number), nil
+}
+
 func (s *memoryDigestStore) SaveRecord(_ context.Context, number uint32, record []byte) error {
 	s.records.LoadOrStore(number, record)
 	return s.saveErr

@@ -34,6 +34,7 @@ type s3Store struct {
 	clients     atomic.Pointer[s3Clients]
 	hedging     hedge.Policy
 	meter       transferMeter
+	budget      retryBudget
 	bucket      string
 	// prefix is empty or ends with "/".
 	prefix string

@@ -32,8 +32,10 @@ const (
 // selectCredentialProvider returns nil for anonymous requests.
 func selectCredentialProvider(loaded aws.Config) (aws.CredentialsProvider, error) {
 	// The instance's role is what the SDK selects if nothing else is configured.
-	if aws.IsCredentialsProvider(loaded.Credentials, (*ec2rolecreds.Provider)(nil)) {
-		return nil, checkAnonymousIsIntended()
+	if !aws.IsCredentialsProvider(loaded.Credentials, (*ec2rolecreds.Provider)(nil)) {
+		return loaded.Credentials, nil
+	} else if err := checkAbsenceIsIntended(); err != nil || !usesInstanceRole() {
+		return nil, err
 	}
 	return loaded.Credentials, nil
 }
@@ -56,8 +58,8 @@ func readProfileFiles() map[string]string {
 	return texts
 }
 
-// checkAnonymousIsIntended fails on the incomplete configurations that the SDK treats as absent.
-func checkAnonymousIsIntended() error {
+// checkAbsenceIsIntended fails on the incomplete configurations that the SDK treats as absent.
+func checkAbsenceIsIntended() error {
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_PROFILE"} {
 		if os.Getenv(name) != "" {
 			return fmt.Errorf("%s is set, but gives no complete S3 credentials: unset it for anonymous access", name)

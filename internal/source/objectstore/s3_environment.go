@@ -31,9 +31,19 @@ type s3Endpoint struct {
 	region string
 }
 
-// loadAWSConfig sends no request. Its credentials never come from an instance metadata service.
+// usesInstanceRole reports whether the operator has allowed requests to the instance metadata service. It is off because every
+// node without credentials would otherwise send them. Turn it on to use the role of an EC2 instance. See journal/s3-client.md.
+func usesInstanceRole() bool {
+	return strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false")
+}
+
+// loadAWSConfig sends no request.
 func loadAWSConfig(ctx context.Context) (aws.Config, error) {
-	return config.LoadDefaultConfig(ctx, config.WithEC2IMDSClientEnableState(imds.ClientDisabled),
+	metadataState := imds.ClientDisabled
+	if usesInstanceRole() {
+		metadataState = imds.ClientEnabled
+	}
+	return config.LoadDefaultConfig(ctx, config.WithEC2IMDSClientEnableState(metadataState),
 		config.WithDefaultRegion(globalRegion),
 		config.WithCredentialsCacheOptions(func(cache *aws.CredentialsCacheOptions) { cache.ExpiryWindow = credentialRenewalMargin }))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	firstAttemptTimeout = time.Second
 	minBytesPerSecond   = 2 << 20
 	firstRetryDelay     = 40 * time.Millisecond
+	// exhaustedDelay is the mean time for which a refused request waits before it fails, if the retry budget is spent.
+	exhaustedDelay = time.Second
 	// A request to S3 usually takes expectedLatency, and its response arrives at expectedBytesPerSecond.
 	expectedLatency        = 30 * time.Millisecond
 	expectedBytesPerSecond = 80_000_000
@@ -64,8 +69,26 @@ func retryRequest[Result any](
 		if errors.Is(err, context.Canceled) {
 			err = cmp.Or(context.Cause(attemptContext), err)
 		}
-		return result, store.convertError(object, err)
+		return result, store.applyBudget(ctx, object, err)
 	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
+}
+
+// applyBudget is convertError. It makes a refusal by the server final, after exhaustedDelay, once the budget is spent.
+func (s *s3Store) applyBudget(ctx context.Context, object Object, failure error) error {
+	err := s.convertError(object, failure)
+	switch status := minio.ToErrorResponse(failure).StatusCode; {
+	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests:
+		if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+			err = problem.Errorf(problem.SourceUnavailable, "%w: %w", source.ErrThrottled, err)
+		}
+		if s.budget.addTokens(-1) < 1 {
+			_ = wait.Sleep(ctx, exhaustedDelay/2+rand.N(exhaustedDelay)) // The caller would otherwise retry at once.
+			return backoff.Permanent(err)
+		}
+	case failure == nil, status > 0:
+		s.budget.addTokens(tokensPerSuccess)
+	}
+	return err
 }
 
 // convertError attaches a problem code, and marks errors that a retry would repeat.
@@ -88,7 +111,8 @@ func (s *s3Store) convertError(object Object, err error) error {
 			"%q is in an archive storage class: restore it in S3 first (InvalidObjectState)", object.Name))
 	case response.Code == minio.AccessDenied && s.credentials.isAnonymous():
 		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
-			"read %q from S3 without credentials: %s: %w", object.Name, response.Code, fs.ErrPermission))
+			"read %q from S3 without credentials (AWS_EC2_METADATA_DISABLED=false selects the instance role): %s: %w",
+			object.Name, response.Code, fs.ErrPermission))
 	case response.Code == minio.AccessDenied:
 		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
 			"read %q from S3: %s: %w", object.Name, response.Code, fs.ErrPermission))

@@ -3,6 +3,8 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,13 +17,16 @@ const (
 	// uploadPartBytes limits an object of unknown size to 10,000 parts, 320 GiB.
 	uploadPartBytes = 32 << 20
 	// An object of up to maxSingleUploadBytes takes one request, so a crash leaves no parts behind.
+	// Its checksum is a header, so it is held in memory unless its reader can seek.
 	maxSingleUploadBytes = 256 << 20
 	abortTimeout         = time.Minute
 )
 
 func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
 	_, _ = s.sendHeadRequest(ctx, name) // It finds the bucket's region, because content cannot be sent twice.
-	options := minio.PutObjectOptions{PartSize: uploadPartBytes, DisableMultipart: size >= 0 && size <= maxSingleUploadBytes}
+	options := minio.PutObjectOptions{
+		PartSize: uploadPartBytes, DisableMultipart: size >= 0 && size <= maxSingleUploadBytes, SendContentMd5: true,
+	}
 	if _, err := s.loadClients().writer.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
 		return fmt.Errorf("upload %q: %w", name, err)
 	}
@@ -42,7 +47,7 @@ func (s *s3Store) Replace(ctx context.Context, replaced Object, content io.Reade
 	key := s.prefix + replaced.Name
 	if part.Len() < uploadPartBytes {
 		return s.commitIfUnchanged(ctx, replaced, func(client minio.Core, options minio.PutObjectOptions) error {
-			options.DisableMultipart = true
+			options.DisableMultipart, options.SendContentMd5 = true, true
 			_, err := client.Client.PutObject(ctx, s.bucket, key, bytes.NewReader(part.Bytes()), int64(part.Len()), options)
 			return err
 		})
@@ -64,8 +69,9 @@ func (s *s3Store) Replace(ctx context.Context, replaced Object, content io.Reade
 	}()
 	var parts []minio.CompletePart
 	for part.Len() > 0 {
+		checksum := md5.Sum(part.Bytes())
 		uploaded, err := client.PutObjectPart(ctx, s.bucket, key, uploadID, len(parts)+1,
-			bytes.NewReader(part.Bytes()), int64(part.Len()), minio.PutObjectPartOptions{})
+			bytes.NewReader(part.Bytes()), int64(part.Len()), minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(checksum[:])})
 		if err != nil {
 			return fmt.Errorf("upload %q: %w", replaced.Name, err)
 		}

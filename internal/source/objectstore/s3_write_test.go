@@ -46,3 +46,29 @@ func TestReplaceComparesRevisionsOnAServerWithoutConditions(t *testing.T) {
 	require.ErrorIs(t, store.Replace(t.Context(), Object{Name: "film", Revision: "2"}, http.NoBody), ErrChanged)
 	require.ErrorIs(t, store.Replace(t.Context(), Object{Name: "film"}, http.NoBody), ErrChanged)
 }
+
+func TestEveryUploadedBodyHasItsChecksum(t *testing.T) {
+	var checksums []string
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch query := request.URL.Query(); {
+		case query.Has("uploads"):
+			fmt.Fprint(writer, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		case request.Method == http.MethodPost:
+			fmt.Fprint(writer, "<CompleteMultipartUploadResult><Bucket>b</Bucket></CompleteMultipartUploadResult>")
+		case request.Method == http.MethodPut:
+			checksums = append(checksums, request.Header.Get("Content-MD5"))
+			fallthrough
+		default:
+			serveObject(writer, request)
+		}
+	})
+	const checksumOfVideo = "QhtH/9lGygg7Zc1mjGsX5g=="
+	store, replaced := openMockStore(t), Object{Name: "film", Revision: "1"}
+	for _, size := range []int64{5, -1} {
+		require.NoError(t, store.Put(t.Context(), "film", bytes.NewBufferString("video"), size))
+	}
+	require.NoError(t, store.Replace(t.Context(), replaced, bytes.NewBufferString("video")))
+	require.NoError(t, store.Replace(t.Context(), replaced, bytes.NewReader(append(make([]byte, uploadPartBytes), "video"...))))
+	require.Equal(t, []string{checksumOfVideo, checksumOfVideo, checksumOfVideo, "WPBt1YjY/7O+tGraYwlDaw==", checksumOfVideo}, checksums)
+}

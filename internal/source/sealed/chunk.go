@@ -61,10 +61,15 @@ type Chunk struct {
 	Tag []byte `json:"tag,omitempty"`
 	// ETag replaces Nonce and Tag of a GCM chunk, which are then read from the object with this revision.
 	ETag string `json:"etag,omitempty"`
+	// acceptsAnyETag is set by a reader that compares the tag with a recorded one.
+	acceptsAnyETag bool
 }
 
 // getObject requires a Name that is relative to the root of the store.
 func (c *Chunk) getObject() objectstore.Object {
+	if c.acceptsAnyETag {
+		return objectstore.Object{Name: c.Name}
+	}
 	return objectstore.Object{Name: c.Name, Revision: c.ETag}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
@@ -25,6 +26,8 @@ type ChunkedTitle struct {
 	// endOffsets holds the plaintext offset at which each chunk ends.
 	endOffsets []int64
 	gcm        *GCMReader
+	// refusals holds the diagnoses of refuseChunk, by chunk index.
+	refusals sync.Map
 }
 
 // OpenTitle decrypts the manifest, whose chunks are in store. It reads no chunk.
@@ -69,6 +72,9 @@ func (t *ChunkedTitle) LocateExtent(offset int64) source.Range {
 // LoadBlocks implements blockcache.Content.
 func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (plaintext []byte, err error) {
 	index, extent := t.locateChunk(blocks.Start)
+	if err := t.findRefusal(index); err != nil {
+		return nil, err
+	}
 	withinChunk := source.Range{Start: blocks.Start - extent.Start, End: blocks.End - extent.Start}
 	chunk := *t.chunks[index]
 	if chunk.Name = t.getObjectName(index); chunk.Cipher == CipherGCM {
@@ -99,6 +105,17 @@ var errMissingChunk = errors.New("is missing")
 
 // explainFailure returns the error for a read of chunk index that failed with cause.
 func (t *ChunkedTitle) explainFailure(ctx context.Context, index int, cause error) error {
+	chunk, etagErr := t.chunks[index], cause
+	if chunk.ETag != "" && errors.Is(cause, ErrAuthentication) {
+		_, etagErr = objectstore.StatRevision(ctx, t.store, objectstore.Object{Name: t.getObjectName(index), Revision: chunk.ETag})
+	}
+	if chunk.hasChangedETag(etagErr) {
+		return t.refuseChunk(ctx, index, cause)
+	}
+	return t.diagnoseFailure(ctx, index, cause)
+}
+
+func (t *ChunkedTitle) diagnoseFailure(ctx context.Context, index int, cause error) error {
 	if err := CheckTitleRevision(ctx, t.store, t.manifestObject); err != nil {
 		return err
 	}
@@ -143,8 +160,9 @@ func (t *ChunkedTitle) findDefect(ctx context.Context, index int, cause error) (
 		return "is foreign: it is not a chunk of this title", nil
 	case object.Size < expected.StoredSize:
 		return fmt.Sprintf("is truncated: it has %d bytes, expected %d", object.Size, expected.StoredSize), nil
-	case !isExpectedObject && expected.ETag != "":
-		return "is damaged or foreign: its ETag has changed. After a copy of the archive, run playhead onboard --force", nil
+	case !isExpectedObject && (expected.hasChangedETag(cause) || expected.ETag != "" && errors.Is(cause, ErrAuthentication)):
+		return "is damaged or foreign: its ETag has changed, and no recorded tag matches it. " +
+			"After a copy of the archive, run playhead onboard --force", nil
 	case errors.Is(cause, ErrAuthentication):
 		return "is damaged, or has other associated data: " + cause.Error(),
 			checkTitleKey(ctx, store, t.manifestObject.Name, t.chunks, index)

@@ -23,6 +23,8 @@ const (
 type DigestStore interface {
 	// LoadRecord returns a read-only record, or nil if it is missing or would take longer than a read of its chunk.
 	LoadRecord(ctx context.Context, number uint32) []byte
+	// ReadRecord is LoadRecord for a chunk that cannot be read without its record. It fails unless the store answers.
+	ReadRecord(ctx context.Context, number uint32) ([]byte, error)
 	// SaveRecord returns nil once a record with that number is durable.
 	SaveRecord(ctx context.Context, number uint32, record []byte) error
 	// OfferRecord may save a record in the background, and reports whether it tries to.

@@ -69,7 +69,8 @@ func (r *GCMReader) readBlocks(
 	slice, chunkID := chunkSlices[sliceIndex], chunkSlices[0].computeID()
 	id, within := slice.computeID(), source.Range{Start: blocks.Start - slice.Start, End: blocks.End - slice.Start}
 	readArchive := sync.OnceValues(func() ([]byte, error) {
-		return objectstore.ReadBytes(ctx, r.holder.store, chunk.getObject(), chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
+		object := objectstore.Object{Name: chunk.Name} // The digests bind these bytes, whatever the ETag is now.
+		return objectstore.ReadBytes(ctx, r.holder.store, object, chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
 	})
 	mayUsePeer := float64(chunkID[len(chunkID)-1]) < 256*r.peerReadShare
 	isOwner := !r.isShared(chunk) || !r.peers.HasOtherOwner(id)
@@ -86,7 +87,11 @@ func (r *GCMReader) readBlocks(
 			if stored, isFound := records.loadDigests(ctx); isFound {
 				return stored, nil
 			}
-			return r.authenticateChunk(ctx, identity, key, chunk, options)
+			authentic, err := r.authenticateChunk(ctx, identity, key, chunk, options)
+			if chunk.hasChangedETag(err) {
+				return records.requireDigests(ctx, err)
+			}
+			return authentic, err
 		}))
 	if err != nil {
 		return nil, err
@@ -99,7 +104,7 @@ func (r *GCMReader) readBlocks(
 	if address := authentic.addresses[sliceIndex]; data == nil && prefersPeer && address != "" {
 		data = r.peers.RequestCiphertext(ctx, address, id, within)
 	}
-	if !isAuthentic(data) {
+	if source.IsUncached(ctx) || !isAuthentic(data) {
 		if data, err = readArchive(); err != nil || !isAuthentic(data) {
 			return nil, cmp.Or(err, ErrAuthentication)
 		}

@@ -30,17 +30,19 @@ func (t *ChunkedTitle) NewHintLoader() HintLoader {
 		if chunk.Name = t.getObjectName(index); chunk.Cipher != CipherGCM {
 			return chunk.readAgeHint(ctx, t.store, chunk.getObject(), withinChunk)
 		} else if chunk.ETag != "" {
-			loadNonce, _ := nonceLoaders.LoadOrStore(index, sync.OnceValues(func() ([]byte, error) {
-				return objectstore.ReadBytes(ctx, t.store, chunk.getObject(), 0, gcmNonceBytes)
-			}))
+			loadNonce, _ := nonceLoaders.LoadOrStore(index, sync.OnceValues(func() ([]byte, error) { return t.readNonce(ctx, index) }))
 			if chunk.Nonce, err = loadNonce.(func() ([]byte, error))(); err != nil {
 				return nil, err
 			}
+			chunk.ETag = "" // As for a chunk with a tag, only LoadBlocks detects another object.
 		}
 		return chunk.readGCMHint(ctx, t.store, withinChunk)
 	}
 	return func(ctx context.Context, plaintext source.Range) ([]byte, error) {
 		index, extent := t.locateChunk(plaintext.Start)
+		if err := t.findRefusal(index); err != nil {
+			return nil, err
+		}
 		withinChunk := source.Range{Start: plaintext.Start - extent.Start, End: min(plaintext.End, extent.End) - extent.Start}
 		hint, err := loadHint(ctx, index, withinChunk)
 		if err != nil {

@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"sync"
@@ -13,7 +14,8 @@ import (
 	"github.com/dimora/playhead/internal/source/sequential"
 )
 
-// LoadPieces implements sequential.Content. It stores the digests of the GCM chunks, and trusts no stored ones.
+// LoadPieces implements sequential.Content. It stores the digests of the GCM chunks, and uses no stored ones, except for the
+// tag of a chunk whose ETag has changed.
 func (t *ChunkedTitle) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece] {
 	return func(yield func(sequential.Piece) bool) {
 		group := &digestGroup{}
@@ -62,9 +64,26 @@ func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64
 	var requests errgroup.Group
 	var authentic authenticChunk
 	var keystream gcmrange.Keystream
+	var recordedTag []byte
+	// unpinChunk follows a read that has found another ETag.
+	var unpinOnce sync.Once
+	var unpinErr error
+	unpinChunk := func(cause error) (*Chunk, error) {
+		unpinOnce.Do(func() {
+			var recorded authenticChunk
+			recorded, unpinErr = t.locateRecords(index).requireDigests(ctx, cause)
+			recordedTag = recorded.tag
+		})
+		unpinned := chunk
+		unpinned.acceptsAnyETag = true
+		return &unpinned, unpinErr
+	}
 	authenticate := sync.OnceValue(func() (err error) {
 		if err = requests.Wait(); err == nil {
 			authentic, err = verifyDigests(key, &chunk, results)
+		}
+		if err == nil && recordedTag != nil && !bytes.Equal(authentic.tag, recordedTag) {
+			err = ErrAuthentication
 		}
 		if err != nil {
 			return t.explainFailure(ctx, index, err)
@@ -76,7 +95,13 @@ func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64
 	return func(yield func(sequential.Piece) bool) {
 		for number, piece := range pieces {
 			requests.Go(func() (err error) {
-				loaded[number], results[number], err = piece.loadCiphertext(ctx, t.store, key)
+				if loaded[number], results[number], err = piece.loadCiphertext(ctx, t.store, key); !chunk.hasChangedETag(err) {
+					return err
+				}
+				unpinned, err := unpinChunk(err)
+				if err == nil {
+					loaded[number], results[number], err = chunkSlice{unpinned, piece.Range}.loadCiphertext(ctx, t.store, key)
+				}
 				return err
 			})
 			if !yield(sequential.Piece{

@@ -2,11 +2,14 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -35,6 +38,14 @@ func (s digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
 	key := cacheKey{Key: s.title.Key(segment.TrackBlockDigests, number)}
 	record, _ := s.indexPages.Get(ctx, key, otter.LoaderFunc[cacheKey, []byte](load))
 	return record
+}
+
+func (s digestStore) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
+	object, err := s.config.Store.Get(ctx, s.title.Key(segment.TrackBlockDigests, number))
+	if err == nil || errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrDestroyed) {
+		return object.Data, nil
+	}
+	return nil, problem.Errorf(problem.Busy, "read block digest record %d: %w", number, err)
 }
 
 func (s digestStore) SaveRecord(ctx context.Context, number uint32, record []byte) error {

@@ -198,6 +198,9 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	defer file.Close()
 	task.file = e.guard.TrackFile(title, file)
 	ctx = sealed.WithDigestStore(ctx, digestStore{e, title, task.Track == segment.TrackManifest})
+	if task.Tier == demand.Background {
+		ctx = source.MarkBackground(ctx)
+	}
 	if task.mayReadFromPeers() {
 		ctx = source.MarkDeferrable(ctx)
 	}

@@ -99,7 +99,8 @@ func CheckUnreadRanges(ctx context.Context, file source.File, ranges []source.Ra
 	for _, unread := range ranges {
 		group.Go(func() error {
 			const cacheBytes = 20 << 20
-			ctx := blockcache.WithPrivateCache(ctx, cacheBytes) // The shared cache can hold a chunk that the archive has lost.
+			// The shared caches can hold a chunk that the archive has lost.
+			ctx := blockcache.WithPrivateCache(source.MarkUncached(ctx), cacheBytes)
 			_, err := io.Copy(io.Discard,
 				io.NewSectionReader(source.NewReader(source.LimitReadAhead(ctx, 0), file), unread.Start, unread.Length()))
 			if err == nil {

@@ -1,0 +1,74 @@
+package sealed
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/objectstore"
+)
+
+// Chunks can share a key, so only its ETag binds a chunk without a tag in the manifest to its position. A copy of the
+// archive can change that ETag. A digest record was made under the old one, and so binds the chunk as the tag would.
+
+// refusalLifetime is how long a chunk with another ETag and no matching record is refused without a request.
+const refusalLifetime = 5 * time.Second
+
+// hasChangedETag reports whether err is the failure of a read that required the ETag of chunk.
+func (c *Chunk) hasChangedETag(err error) bool {
+	return c.ETag != "" && problem.GetCode(err) == problem.VersionGone
+}
+
+// requireDigests is loadDigests without its timeout. It fails with missingErr if the chunk has no record.
+func (r chunkRecords) requireDigests(ctx context.Context, missingErr error) (authenticChunk, error) {
+	if store := findDigestStore(ctx); store != nil {
+		for _, number := range []uint32{r.groupNumber, r.index} {
+			record, err := store.ReadRecord(ctx, number)
+			if authentic, isFound := r.findEntry(record); isFound || err != nil {
+				return authentic, err
+			}
+		}
+	}
+	return authenticChunk{}, missingErr
+}
+
+// readNonce returns the nonce of chunk index, which has an ETag in the manifest.
+func (t *ChunkedTitle) readNonce(ctx context.Context, index int) ([]byte, error) {
+	chunk, name := t.chunks[index], t.getObjectName(index)
+	nonce, cause := objectstore.ReadBytes(ctx, t.store, objectstore.Object{Name: name, Revision: chunk.ETag}, 0, gcmNonceBytes)
+	if !chunk.hasChangedETag(cause) {
+		return nonce, cause
+	}
+	recorded, err := t.locateRecords(index).requireDigests(ctx, cause)
+	if err != nil {
+		return nil, err
+	}
+	nonce, err = objectstore.ReadBytes(ctx, t.store, objectstore.Object{Name: name}, 0, gcmNonceBytes)
+	if err == nil && !bytes.Equal(nonce, recorded.nonce) {
+		return nil, cause
+	}
+	return nonce, err
+}
+
+// findRefusal returns the recent diagnosis of chunk index, if its ETag has changed.
+func (t *ChunkedTitle) findRefusal(index int) error {
+	if diagnose, isKnown := t.refusals.Load(index); isKnown {
+		return diagnose.(func() error)()
+	}
+	return nil
+}
+
+// refuseChunk shares one diagnosis among the reads of chunk index, whose ETag has changed.
+func (t *ChunkedTitle) refuseChunk(ctx context.Context, index int, cause error) error {
+	diagnose, _ := t.refusals.LoadOrStore(index, sync.OnceValue(func() error {
+		err, lifetime := t.diagnoseFailure(context.WithoutCancel(ctx), index, cause), refusalLifetime
+		if problem.GetCode(err) != problem.SourceDamaged {
+			lifetime = 0
+		}
+		time.AfterFunc(lifetime, func() { t.refusals.Delete(index) })
+		return err
+	}))
+	return diagnose.(func() error)()
+}
