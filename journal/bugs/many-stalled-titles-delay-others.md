@@ -18,6 +18,7 @@
     showed no gain over the reserve alone.
   - f2d179d also scanned a slice that got no memory within 0.3 s, instead of caching it. On the slow source above, the further reads halved the
     throughput, and some viewers got nothing in 75 s. Scanning only after 1.5 s without any acquisition was no better. That is undone too.
-- **Open:** cause 1, and cause 2 once the hung titles also fill the reserve. `TestManyStalledTitlesDelayNoOtherTitle` and
-  `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle` are expected to fail.
-- **Test:** `TestKeysThatNeverReleaseLeaveCapacityToOthers`.
+- **Fix** of the rest of cause 2: a slice that has waited 1 s for memory reads one byte of its chunk. If that is answered, it may also take a separate 16 MiB.
+  It keeps its position in the first queue and is read once, so a slow source loses nothing but that request. Titles that hang only within a long body can still fill both.
+- **Open:** cause 1. `TestManyStalledTitlesDelayNoOtherTitle` is expected to fail. Its set-up advances 1 s for each title, so a fix in the scheduler needs another test.
+- **Tests:** `TestKeysThatNeverReleaseLeaveCapacityToOthers`, `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle`.

@@ -28,6 +28,9 @@ const (
 	digestLifetime = 10 * time.Minute
 	// From maxSliceReadCount reads in progress, a worker is taken to be short of CPU time, and delegates those for remuxes.
 	maxSliceReadCount = 5
+	// memoryWaitTime is the wait for SliceHolder.loadingBytes after which a read may take SliceHolder.respondingBytes.
+	memoryWaitTime = time.Second
+	maxSliceBytes  = MaxGCMChunkBytes / maxSliceCount
 )
 
 // SliceHolder reads slices of GCM chunks, for this worker and others, and keeps their digests.
@@ -47,7 +50,8 @@ type SliceHolder struct {
 	digests        *otter.Cache[SliceID, sliceDigests]
 	sliceReadCount atomic.Int32
 	// loadingBytes bounds the memory of reads in progress. Its key is the directory of the chunk, which stands for the title.
-	loadingBytes *fairshare.Semaphore[string]
+	// respondingBytes is further memory for chunks that have just answered a request, which hung reads therefore cannot fill.
+	loadingBytes, respondingBytes *fairshare.Semaphore[string]
 
 	mutex       sync.Mutex
 	ciphertexts *blockcache.LRU[SliceID, *cachedSlice]
@@ -61,7 +65,8 @@ func NewSliceHolder(store objectstore.Store, peers Peers, identities []Identity,
 	holder := &SliceHolder{
 		store: store, identities: identities, digests: newDigestCache(func(value sliceDigests) []byte { return value.Digests }),
 		manifests: newManifestCache(), peers: peers, IsBusy: func() bool { return false },
-		loadingBytes: fairshare.NewSemaphoreWithExtraReserve[string](max(cacheBytes/4, MaxGCMChunkBytes/maxSliceCount)),
+		loadingBytes:    fairshare.NewSemaphoreWithExtraReserve[string](max(cacheBytes/4, maxSliceBytes)),
+		respondingBytes: fairshare.NewSemaphore[string](maxSliceBytes),
 	}
 	holder.ciphertexts = blockcache.NewLRU(cacheBytes, func(cached *cachedSlice) int64 { return int64(cap(cached.buffer)) },
 		func(_ SliceID, evicted *cachedSlice) { bufferpool.Put(evicted.buffer) })
@@ -173,11 +178,32 @@ func (h *SliceHolder) readSlice(ctx context.Context, id SliceID, slice chunkSlic
 	return digests, nil
 }
 
+// acquireMemory returns the semaphore that has first admitted slice. ctx is never cancelled.
+func (h *SliceHolder) acquireMemory(ctx context.Context, slice chunkSlice) *fairshare.Semaphore[string] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	admitted, directory := make(chan *fairshare.Semaphore[string]), path.Dir(slice.Chunk.Name)
+	acquire := func(semaphore *fairshare.Semaphore[string]) {
+		if semaphore.Acquire(ctx, directory, slice.Length()) == nil {
+			select {
+			case admitted <- semaphore:
+			case <-ctx.Done():
+				semaphore.Release(directory, slice.Length())
+			}
+		}
+	}
+	go acquire(h.loadingBytes)
+	defer time.AfterFunc(memoryWaitTime, func() {
+		if h.store.ReadRange(ctx, slice.Chunk.getObject(), make([]byte, 1), slice.End) == nil {
+			acquire(h.respondingBytes)
+		}
+	}).Stop()
+	return <-admitted
+}
+
 // cacheSlice reads slice into the cache.
 func (h *SliceHolder) cacheSlice(ctx context.Context, id SliceID, slice chunkSlice, key gcmrange.Key) (sliceDigests, error) {
-	length, directory := slice.Length(), path.Dir(slice.Chunk.Name)
-	_ = h.loadingBytes.Acquire(ctx, directory, length) // ctx is never cancelled.
-	defer h.loadingBytes.Release(directory, length)
+	defer h.acquireMemory(ctx, slice).Release(path.Dir(slice.Chunk.Name), slice.Length())
 	cached, digests, err := slice.loadCiphertext(ctx, h.store, key)
 	if err != nil {
 		return sliceDigests{}, err

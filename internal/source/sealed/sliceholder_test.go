@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 )
@@ -38,7 +37,8 @@ func TestReserveRemainsBesideAFullSetOfSliceReads(t *testing.T) {
 }
 
 func TestHungReadsThatHoldAllMemoryDelayNoOtherTitle(t *testing.T) {
-	knownbug.Expect(t, readBesideHungTitles(t, memorySliceCount+1, 3*time.Second))
+	require.NoError(t, readBesideHungTitles(t, memorySliceCount+1, 3*time.Second))
+	require.NoError(t, readBesideHungTitles(t, memorySliceCount+2, 3*time.Second), "a hung title waits too")
 }
 
 // readBesideHungTitles fails if the read of an intact title exceeds timeout, while one slice of each hung title is loading.
