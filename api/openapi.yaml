@@ -577,7 +577,7 @@ components:
             wasted: {type: number}
         must_load: {type: number, description: Recent must work and that of waiting sessions over worker capacity.}
         waiting_session_count: {type: integer, description: Sessions on all gateways that wait for admission.}
-        admission_limit: {type: string, enum: [workers, store, gateways], description: The capacity that they wait for.}
+        admission_limit: {type: string, enum: [workers, store, source, gateways], description: The capacity that they wait for.}
         overdue_count: {type: integer, description: Must segments that are still missing after 3 s.}
         must_wait_s:
           type: object

@@ -25,7 +25,7 @@ type Status struct {
 	OverdueCount int64 `json:"overdue_count"`
 	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission or for their gateway.
 	WaitingSessionCount int64 `json:"waiting_session_count"`
-	// AdmissionLimit is the capacity that they wait for: LimitWorkers, LimitStore or LimitGateways.
+	// AdmissionLimit is the capacity that they wait for: LimitWorkers, LimitStore, LimitSource or LimitGateways.
 	AdmissionLimit string `json:"admission_limit,omitempty"`
 	// QueueDepth counts the segments that are demanded and not claimed.
 	QueueDepth ByTier[int64] `json:"queue_depth"`
@@ -248,5 +248,6 @@ type Claim struct {
 const (
 	LimitWorkers  = "workers"
 	LimitStore    = "store"
+	LimitSource   = "source"
 	LimitGateways = "gateways"
 )

@@ -569,7 +569,9 @@ type SchedulerState struct {
 	// DemandBatch.uptime_us of the batch that this state answers. The round trip shows the scheduler's backlog.
 	EchoedUptimeUs int64 `protobuf:"varint,18,opt,name=echoed_uptime_us,json=echoedUptimeUs,proto3" json:"echoed_uptime_us,omitempty"`
 	// Work queues while slots wait for the scheduler.
-	IsSaturated   bool `protobuf:"varint,19,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	IsSaturated bool `protobuf:"varint,19,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	// demand.Backpressure.RemuxLoad.
+	RemuxLoad     float64 `protobuf:"fixed64,20,opt,name=remux_load,json=remuxLoad,proto3" json:"remux_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *SchedulerState) GetIsSaturated() bool {
 		return x.IsSaturated
 	}
 	return false
+}
+
+func (x *SchedulerState) GetRemuxLoad() float64 {
+	if x != nil {
+		return x.RemuxLoad
+	}
+	return 0
 }
 
 // Failure reports that a demanded segment or probe has failed for now.
@@ -811,7 +820,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
 	"\x12SessionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe3\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x82\x05\n" +
 	"\x0eSchedulerState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_refusing\x18\x02 \x01(\bR\n" +
@@ -827,7 +836,9 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x0eworker_changes\x18\x10 \x03(\v28.playhead.scheduler.v1.SchedulerState.WorkerChangesEntryR\rworkerChanges\x12\x18\n" +
 	"\abalance\x18\x11 \x01(\fR\abalance\x12(\n" +
 	"\x10echoed_uptime_us\x18\x12 \x01(\x03R\x0eechoedUptimeUs\x12!\n" +
-	"\fis_saturated\x18\x13 \x01(\bR\visSaturated\x1a@\n" +
+	"\fis_saturated\x18\x13 \x01(\bR\visSaturated\x12\x1d\n" +
+	"\n" +
+	"remux_load\x18\x14 \x01(\x01R\tremuxLoad\x1a@\n" +
 	"\x12WorkerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10\"I\n" +

@@ -33,6 +33,7 @@ func newOriginalsCommand() *cobra.Command {
 	flags.StringVar(&config.Format, "format", "chunks", "chunks (AES-256-GCM), age or plain")
 	flags.IntVar(&config.ChunkBytes, "chunk-bytes", 16<<20, "plaintext size of a chunk")
 	flags.BoolVar(&config.IsLocal, "local", false, "read a directory instead of S3")
+	flags.Float64Var(&config.SourceBytesPerSecond, "source-bytes-per-second", 0, "bandwidth of S3 (default: 300e6 for each worker)")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use mutual TLS and tokens")
 	flags.StringVar(&config.Preparation, "prepare", "copy", "copy (the index of one title to all), index, probe or none")
 	coreCounts := flags.StringToInt("cores", nil, "core counts of worker, gateway, store and tools (default: 3, 2, 2 and 1 of every 8)")

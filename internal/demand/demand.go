@@ -87,6 +87,8 @@ type Backpressure struct {
 	WaitingTitles TitleHashRange
 	// FittingRenditionCount is the number of renditions, from the lowest, with which the first waiting session would fit.
 	FittingRenditionCount int
+	// RemuxLoad is the CPU time of remuxes, over what the workers have for them. From 1 on, newcomers to originals wait.
+	RemuxLoad float64
 }
 
 // ResolveForTitle returns the backpressure of one title, in which IsBusy accounts for WaitingTitles.

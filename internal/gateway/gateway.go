@@ -119,6 +119,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
+	components.Go(func() { sendBudget.MeasureEgress(componentContext, &table.Egress) })
 	workers.OnDamage = router.ReportDamage
 	resolver := titles.NewResolver(sourcestate.Config{
 		Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store,

@@ -52,7 +52,7 @@ func reportAudience(
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
 		audience := schedulerpb.Audience{
 			ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits(),
-			DeferredCount: table.EstimateWaitingCount(),
+			DeferredCount: table.EstimateWaitingCount(), WaitsForRemuxes: table.HasRemuxWaiters() && !table.IsCongested(),
 		}
 		if group == nil {
 			router.ExchangeReports(ctx, audience, schedulerpb.Peer{})

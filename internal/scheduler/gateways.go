@@ -142,7 +142,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		Name: s.node.Name, IsRefusing: s.checkAcceptanceLocked() != nil, RetryAfterUs: backpressure.RetryAfter.Microseconds(),
 		WaitingTitlesStart: backpressure.WaitingTitles.Start, WaitingTitlesLength: backpressure.WaitingTitles.Length,
 		SlotCount: uint32(s.dispatcher.CountReachedSlots()), EchoedUptimeUs: receiver.uptimeMicroseconds,
-		IsSaturated:           s.dispatcher.IsSaturated(),
+		IsSaturated: s.dispatcher.IsSaturated(), RemuxLoad: backpressure.RemuxLoad,
 		FittingRenditionCount: uint32(backpressure.FittingRenditionCount), Balance: s.dispatcher.BuildBalance().Encode(),
 	}
 	for tier, isBusy := range backpressure.IsBusy {

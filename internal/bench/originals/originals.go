@@ -38,6 +38,8 @@ type Config struct {
 	// Format is one of Formats, and Preparation one of Preparations.
 	Format, Preparation string
 	ChunkBytes          int
+	// SourceBytesPerSecond limits S3, unless it is zero.
+	SourceBytesPerSecond float64
 	// IsLocal makes the source a directory instead of S3. IsSecure turns on mutual TLS and tokens.
 	IsLocal, IsSecure bool
 	// CoreCounts has the keys of CoreUsers. Each worker gets one core.
@@ -106,7 +108,8 @@ func (b *benchmark) runCommands(ctx context.Context, commandLines ...string) (ou
 func (b *benchmark) startObjectServer() *httptest.Server {
 	server := httptest.NewServer(objectserver.NewHandler(objectserver.Config{
 		Directory: b.getPath(contentDirectory), Latency: 30 * time.Millisecond, RequestBytesPerSecond: 80e6,
-		TotalBytesPerSecond: 300e6 * float64(b.CoreCounts[launcher.RoleWorker]), // Each worker stands for a machine.
+		// Each worker stands for a machine.
+		TotalBytesPerSecond: cmp.Or(b.SourceBytesPerSecond, 300e6*float64(b.CoreCounts[launcher.RoleWorker])),
 	}))
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") || strings.HasPrefix(name, "PLAYHEAD_") {

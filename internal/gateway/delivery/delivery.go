@@ -10,10 +10,12 @@ import (
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/capacity"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -36,6 +38,8 @@ type Config struct {
 	View    *storeview.View
 	Workers Workers
 	Monitor *health.Monitor
+	// Meter gets each call to the workers.
+	Meter *capacity.Meter
 	// GetClusterContext returns a context that ends when the gateway is cut off from the store.
 	GetClusterContext func() context.Context
 	// StateDemand is sessions.Table.StateDemand.
@@ -75,9 +79,20 @@ func (o *Originals) newRemux(titleID string, key segment.Key, timeline segment.T
 		if err != nil {
 			return storeclient.Object{}, false, err
 		}
+		defer o.meterCall(ctx)(&err)
 		return o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
 			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index, ShouldPublish: shouldPublish,
 		}, timeline.GetStart(key.Index))
+	}
+}
+
+// meterCall starts an operation, and returns the function that ends it. One that the source or store has refused stays open.
+func (o *Originals) meterCall(ctx context.Context) (endCall func(*error)) {
+	operation := o.config.Meter.StartOperation()
+	return func(err *error) {
+		if code := problem.GetCode(*err); *err == nil || ctx.Err() != nil || code != problem.Busy && code != problem.SourceUnavailable {
+			o.config.Meter.EndOperation(operation, *err == nil)
+		}
 	}
 }
 

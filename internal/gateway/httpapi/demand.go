@@ -37,8 +37,7 @@ func (s *server) putDemand(c *call) error {
 		return err
 	}
 	if retryDelay, isStarted := s.Sessions.StartSession(c.session); !isStarted {
-		closeAfterResponse(c.writer, c.request)
-		return c.writeJSON(NewDeferredResult(retryDelay))
+		return c.deferStatement(retryDelay)
 	}
 	title, manifest, err := s.resolvePlayableVersion(c)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
@@ -53,6 +52,9 @@ func (s *server) putDemand(c *call) error {
 	tracks, trackErr := selectTracks(&document, manifest.Manifest)
 	if err := cmp.Or(err, trackErr); err != nil {
 		return err
+	}
+	if retryDelay := s.admitStatement(c, title, manifest.Manifest, tracks, statement.Position); retryDelay > 0 {
+		return c.deferStatement(retryDelay)
 	}
 	if video := manifest.FindTrack(tracks[0]); tracks[0].IsAligned() {
 		index := manifest.GetTimeline(video).FindIndex(statement.Position)

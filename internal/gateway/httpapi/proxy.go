@@ -89,7 +89,8 @@ func (s *server) observeCachedRequest(c *call) error {
 	if !mayStartPlayback || !key.Track.IsCopied() && s.findReadyEnd(title, manifest.Manifest, track, start) <= start {
 		return nil
 	}
-	if _, isStarted := s.Sessions.StartSession(c.session); isStarted {
+	if _, isStarted := s.Sessions.StartSession(c.session); isStarted &&
+		(!key.Track.IsCopied() || s.admitToOriginal(c, manifest.Manifest, key) == 0) {
 		s.useViewer(c, func(_ time.Duration, v *viewer.Viewer) { v.ObserveDelivery(key) })
 	}
 	return nil

@@ -45,6 +45,12 @@ func (s *server) getSegment(c *call) error {
 	if err := s.requireIndex(c); err != nil {
 		return err
 	}
+	// A session is admitted even for a cached segment, because it needs the next ones too.
+	if c.session.Name != "" {
+		if err := s.requireRemuxAdmission(c, key); err != nil {
+			return err
+		}
+	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()
 	object, err := s.fetchSegment(c, title, key)
@@ -106,6 +112,9 @@ func (s *server) fetchSegment(c *call, title *storeview.Title, key segment.Key) 
 	if object := title.GetCached(key); object != nil {
 		return object, nil
 	} else if key.Track.IsCopied() {
+		if err := s.requireRemuxAdmission(c, key); err != nil {
+			return nil, err
+		}
 		return s.fetchCopiedSegment(c, title, key)
 	}
 	return title.FetchRange(c.getContext(), key, parsePlainRange(c.request),

@@ -141,7 +141,7 @@ func RegisterRoutes(mux *http.ServeMux, config Config) {
 		Config: config,
 		originals: delivery.NewOriginals(delivery.Config{
 			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
-			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand,
+			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand, Meter: &config.Sessions.Remuxes,
 		}),
 	}
 	s.registerMetrics()

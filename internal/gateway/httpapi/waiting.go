@@ -48,15 +48,30 @@ func NewDeferredResult(retryDelay time.Duration) *client.DemandResult {
 	}
 }
 
-// requireStartedSession fails while the gateway has no capacity for the call's session.
-// A stock player is held instead, because it may stop at the first refusal.
+func (c *call) deferStatement(retryDelay time.Duration) error {
+	closeAfterResponse(c.writer, c.request)
+	return c.writeJSON(NewDeferredResult(retryDelay))
+}
+
+// requireStartedSession fails, or holds the call, while the gateway has no capacity for its session.
 func (s *server) requireStartedSession(c *call) error {
-	for c.session.Name != "" {
-		retryDelay, isStarted := s.Sessions.StartSession(c.session)
-		if isStarted {
-			return s.Sessions.WaitForTurn(c.session, c.getContext)
-		}
-		if !c.isStockPlayer {
+	if c.session.Name == "" {
+		return nil
+	}
+	if err := s.waitForAdmission(c, func() time.Duration {
+		retryDelay, _ := s.Sessions.StartSession(c.session)
+		return retryDelay
+	}); err != nil {
+		return err
+	}
+	return s.Sessions.WaitForTurn(c.session, c.getContext)
+}
+
+// waitForAdmission fails unless admit returns no retry delay. It holds a stock player
+// instead, because that may stop at the first refusal, and a request outside any session.
+func (s *server) waitForAdmission(c *call, admit func() (retryDelay time.Duration)) error {
+	for retryDelay := admit(); retryDelay > 0; retryDelay = admit() {
+		if !c.isStockPlayer && c.session.Name != "" {
 			return newWaitingError(retryDelay)
 		}
 		if err := s.Sessions.HoldWithoutDemand(func() error { return wait.Sleep(c.getContext(), retryDelay) }); err != nil {
@@ -67,7 +82,7 @@ func (s *server) requireStartedSession(c *call) error {
 }
 
 // refuseWhileWaiting ends a held request once its session has waited maxHeldWait for a scheduler's
-// admission, if the session has stated demand, which keeps its position in the queue.
+// admission, if it has stated demand, which keeps its position in the queue, or can return to the original.
 func (s *server) refuseWhileWaiting(ctx context.Context, refuse context.CancelCauseFunc, session sessions.ID) {
 	if ctx.Err() != nil {
 		return
@@ -75,7 +90,7 @@ func (s *server) refuseWhileWaiting(ctx context.Context, refuse context.CancelCa
 	sessionWait, _ := s.Schedulers.GetSessionWait(session.ComputeHash())
 	if sessionWait >= maxHeldWait {
 		s.Sessions.UseViewer(session, func(now time.Duration, v *viewer.Viewer) {
-			if v.HasStatement(now) {
+			if v.HasStatement(now) || v.PlaysOnlyOriginal() {
 				refuse(newWaitingError(sessions.ComputeRetryDelay(sessionWait, maxAdmissionRetryDelay)))
 			}
 		})

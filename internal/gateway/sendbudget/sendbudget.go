@@ -29,6 +29,7 @@ const (
 // Budget counts each distinct body once, however many responses send it. It is safe for concurrent use.
 type Budget struct {
 	maxBytes int64
+	egress   egressMonitor
 
 	mutex     sync.Mutex
 	usedBytes int64
@@ -74,6 +75,7 @@ func (b *Budget) SetConnection(transfer *Transfer, connection *net.TCPConn) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	transfer.connection = connection
+	b.egress.addResponseLocked(connection, len(transfer.body))
 }
 
 // EndTransfer releases a result of StartTransfer.

@@ -60,6 +60,8 @@ type session struct {
 	grant *startGrant
 	// isResuming means that the session has returned from Group.paused, and gets its first grant without capacity.
 	isResuming bool
+	// isAdmittedToOriginal is set by Table.AdmitToOriginal.
+	isAdmittedToOriginal bool
 	// isDeleted means that the session is kept only to order statements that arrive late.
 	isDeleted bool
 }

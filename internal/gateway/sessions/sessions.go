@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/capacity"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -32,6 +33,9 @@ var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "the gateway holds its li
 
 // Table is safe for concurrent use.
 type Table struct {
+	// Remuxes measures the calls to workers, which include the source and the store. Egress measures the responses.
+	Remuxes, Egress capacity.Meter
+
 	sink      viewer.Sink
 	createdAt time.Time
 	seed      maphash.Seed

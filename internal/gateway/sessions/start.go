@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/gateway/capacity"
 	"github.com/dimora/playhead/internal/ramp"
 )
 
@@ -65,6 +66,10 @@ type startLimiter struct {
 	peakDelay   time.Duration
 	// lastRetryAt is the latest time for which a retry is scheduled.
 	lastRetryAt time.Duration
+	// remuxWaitEnd is the latest retry deadline of a session that waits for remuxes.
+	remuxWaitEnd time.Duration
+	// egress is the state of Table.Egress at the latest sample.
+	egress capacity.State
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
 	cpuDelay     average.Moving
 	initialDelay float64
@@ -101,7 +106,9 @@ func (g *startGrant) releaseLocked() {
 }
 
 func (l *startLimiter) hasCapacityLocked(nameHash uint64) bool {
-	if _, isSuspended := l.suspensionExpiries[nameHash]; !isSuspended && len(l.suspensionExpiries) > 0 {
+	if l.egress == capacity.Full {
+		return false
+	} else if _, isSuspended := l.suspensionExpiries[nameHash]; !isSuspended && len(l.suspensionExpiries) > 0 {
 		return l.grants.Len() < ramp.MinSessionCount
 	}
 	return l.credit >= 1 || l.grants.Len() < max(ramp.MinSessionCount, int(l.refillCount))
@@ -111,9 +118,9 @@ func (l *startLimiter) hasCapacityLocked(nameHash uint64) bool {
 func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostpone bool) (*startGrant, time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.hasCapacityLocked(nameHash) {
+	if !l.hasCapacityLocked(nameHash) || !canPostpone && l.egress == capacity.Queued {
 		return nil, l.scheduleRetryLocked(now, nameHash)
-	} else if canPostpone && l.pacingTime > 0 && now > l.lastRetryAt {
+	} else if canPostpone && (l.pacingTime > 0 && now > l.lastRetryAt || l.egress == capacity.Queued) {
 		return nil, 0
 	}
 	return l.addGrantLocked(now, nameHash), 0
@@ -131,8 +138,12 @@ func (l *startLimiter) addGrantLocked(grantedAt time.Duration, nameHash uint64) 
 	l.credit, grant.element = max(l.credit-1, 0), l.grants.PushBack(grant)
 	l.grantCounts[nameHash]++
 	delete(l.suspensionExpiries, nameHash)
-	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
+	l.endWaitLocked(nameHash)
 	return grant
+}
+
+func (l *startLimiter) endWaitLocked(nameHash uint64) {
+	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
 }
 
 func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (retryDelay time.Duration) {
@@ -176,6 +187,7 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	now := time.Since(t.createdAt)
+	t.starts.egress = t.Egress.GetState(0)
 	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)

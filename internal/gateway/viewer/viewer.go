@@ -91,6 +91,8 @@ type Viewer struct {
 
 	videoMeter, audioMeter throughputMeter
 	hasFetchedPlaylist     bool
+	// hasPlayedOriginal leaves the session a demand.Newcomer, because an encode costs 60 times as much as a remux.
+	hasPlayedOriginal bool
 	// bufferLimit is the media time that the player fetches ahead. It is zero while unknown.
 	bufferLimit time.Duration
 	// timedOutKey is set from a disconnect after scriptTimeout until a held request of that kind of track is answered.
@@ -118,7 +120,11 @@ func (v *Viewer) IsStockPlayer() bool {
 
 // ObserveDelivery records that the segment at key is being sent. Unlike positions and requests, a client cannot claim that.
 func (v *Viewer) ObserveDelivery(key segment.Key) {
-	if v.session.Stage == demand.Newcomer && key.Track.Kind() == segment.KindVideo {
+	switch {
+	case v.session.Stage != demand.Newcomer:
+	case key.Track == segment.TrackOriginal:
+		v.hasPlayedOriginal = true
+	case key.Track.Kind() == segment.KindVideo:
 		v.advanceStage(demand.Playing)
 	}
 }
@@ -127,7 +133,21 @@ func (v *Viewer) ObserveDelivery(key segment.Key) {
 func (v *Viewer) RestorePlayback() { v.advanceStage(demand.Playing) }
 
 // HasPlayed reports whether the session is a player that has received video from this gateway.
-func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing }
+func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing || v.hasPlayedOriginal }
+
+// PlaysOnlyOriginal reports whether the session has received an original, and no encoded video.
+func (v *Viewer) PlaysOnlyOriginal() bool {
+	return v.session.Stage != demand.Playing && v.hasPlayedOriginal
+}
+
+// describeSession returns the Session of stated. The probe of a viewer's next title is no switch to an encode.
+func (v *Viewer) describeSession(stated *demand.Demand) demand.Session {
+	session := v.session
+	if v.hasPlayedOriginal && slices.Contains(stated.Tracks, segment.TrackManifest) {
+		session.Stage = demand.Playing
+	}
+	return session
+}
 
 func (v *Viewer) advanceStage(stage demand.Stage) { v.session.Stage = min(v.session.Stage, stage) }
 
@@ -189,8 +209,8 @@ func (v *Viewer) HasHeldRequests() bool {
 
 func (v *Viewer) sendIfChanged(idOffset int, next demand.Demand) {
 	sent := v.sent[idOffset]
-	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate || sent.Session != v.session ||
-		!slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
+	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate ||
+		sent.Session != v.describeSession(&next) || !slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
 		v.sendDemand(idOffset, next)
 	}
 }
@@ -204,7 +224,7 @@ func (v *Viewer) sendDemand(idOffset int, next demand.Demand) {
 		if v.sent[idOffset] == nil {
 			v.sent[idOffset] = new(demand.Demand)
 		}
-		next.Session = v.session
+		next.Session = v.describeSession(&next)
 		*v.sent[idOffset] = next
 		v.sink.SetDemand(v.firstID+demand.ID(idOffset), next)
 	} else if v.sent[idOffset] != nil {

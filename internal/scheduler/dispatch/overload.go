@@ -137,6 +137,7 @@ func (d *Dispatcher) GetBackpressure() demand.Backpressure {
 	backpressure.IsBusy[demand.Soon] = backpressure.IsBusy[demand.Soon] || isOverloaded
 	backpressure.IsBusy[demand.Background] = backpressure.IsBusy[demand.Background] || isOverloaded
 	backpressure.FittingRenditionCount = d.sessions.countFittingRenditions()
+	backpressure.RemuxLoad = d.computeRemuxLoad()
 	backpressure.WaitingTitles = d.queue.background.waitingTitles
 	backpressure.RetryAfter = max(backpressure.RetryAfter, busyRetryAfter)
 	return backpressure

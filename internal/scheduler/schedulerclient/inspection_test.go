@@ -20,3 +20,13 @@ func TestStatusCountsTheSessionsThatWaitForAGatewayOnce(t *testing.T) {
 		{Health: client.HealthOverloaded, Detail: "gateway-1 is saturated, and 70 sessions wait: add gateways"},
 	}, status.Faults)
 }
+
+func TestStatusNamesDigestsWhenViewersOfOriginalsWaitForTheStore(t *testing.T) {
+	waiting := schedulerpb.Audience{DeferredCount: 35, WaitsForRemuxes: true}
+	status := mergeStatus([]schedulerpb.SchedulerStatus{{
+		RemuxLimit: client.LimitStore, Audiences: map[string]schedulerpb.Audience{"gateway-0": waiting, "gateway-1": waiting},
+	}})
+	require.Equal(t, client.LimitStore, status.AdmissionLimit)
+	require.Len(t, status.Faults, 1)
+	require.Regexp(t, "^70 sessions .*--original-digest-only", status.Faults[0].Detail)
+}

@@ -97,14 +97,35 @@ func mergeAudiences(parts []schedulerpb.SchedulerStatus) map[string]schedulerpb.
 	return audiences
 }
 
-// addDeferredSessions adds the sessions that wait for a gateway, which no scheduler knows, to status.
-func addDeferredSessions(status *client.Status, audiences map[string]schedulerpb.Audience) {
+// remuxAdvice is keyed by schedulerpb.SchedulerStatus.RemuxLimit.
+var remuxAdvice = map[string]string{
+	client.LimitWorkers: "remuxes fill the workers: add workers",
+	client.LimitStore: "storing their bytes is the limit: add store nodes, " +
+		"or give the workers --original-digest-only if the source is durable",
+	client.LimitSource: "remuxes wait for the source or for commits: check the source's bandwidth and request rate, and the store's disks",
+}
+
+// addDeferredSessions adds the sessions that wait on a gateway, which no scheduler knows, to status.
+func addDeferredSessions(status *client.Status, parts []schedulerpb.SchedulerStatus) {
+	addFault := func(format string, arguments ...any) {
+		status.Faults = append(status.Faults, client.Fault{Health: client.HealthOverloaded, Detail: fmt.Sprintf(format, arguments...)})
+	}
+	var originalCount int64
+	audiences := mergeAudiences(parts)
 	for _, name := range slices.Sorted(maps.Keys(audiences)) {
-		if count := audiences[name].DeferredCount; count > 0 {
-			status.WaitingSessionCount += count
-			status.Faults = append(status.Faults, client.Fault{
-				Health: client.HealthOverloaded, Detail: fmt.Sprintf("%s is saturated, and %d sessions wait: add gateways", name, count),
-			})
+		count := audiences[name].DeferredCount
+		if status.WaitingSessionCount += count; audiences[name].WaitsForRemuxes {
+			originalCount += count
+		} else if count > 0 {
+			addFault("%s is saturated, and %d sessions wait: add gateways", name, count)
 		}
+	}
+	if originalCount > 0 {
+		var limit string
+		for _, part := range parts {
+			limit = max(limit, part.RemuxLimit)
+		}
+		status.AdmissionLimit = cmp.Or(status.AdmissionLimit, limit)
+		addFault("%d sessions wait for an original, because %s", originalCount, remuxAdvice[limit])
 	}
 }

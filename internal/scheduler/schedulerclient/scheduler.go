@@ -247,7 +247,7 @@ func (s *scheduler) applyState(state *schedulerpb.SchedulerState) {
 	backpressure := demand.Backpressure{
 		RetryAfter:            schedulerpb.DecodeDuration(state.GetRetryAfterUs()),
 		WaitingTitles:         demand.TitleHashRange{Start: state.GetWaitingTitlesStart(), Length: state.GetWaitingTitlesLength()},
-		FittingRenditionCount: int(state.GetFittingRenditionCount()),
+		FittingRenditionCount: int(state.GetFittingRenditionCount()), RemuxLoad: state.GetRemuxLoad(),
 	}
 	for _, tier := range state.GetBusyTiers() {
 		backpressure.IsBusy[min(tier, demand.TierCount-1)] = true

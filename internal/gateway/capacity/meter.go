@@ -1,0 +1,234 @@
+// Package capacity tells whether a resource of unknown size has room for another viewer, from the operations that a
+// gateway has given it. It limits no operation, so it costs playing viewers nothing. See journal/admission-of-originals.md.
+package capacity
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// TickInterval is the resolution of all times.
+	TickInterval = 100 * time.Millisecond
+	// maxQueueDelay is the wait, beyond the base latency, that the operations of newcomers may cause.
+	maxQueueDelay = 500 * time.Millisecond
+	// saturationDelay is the mean wait of a sample that shows that the resource worked at its capacity.
+	saturationDelay = maxQueueDelay / 2
+	// confirmationDelay is the mean wait that shows that a load near the measured capacity is still near the true one.
+	confirmationDelay = 75 * time.Millisecond
+	// The base latency is the lowest mean of the last one or two basePeriods. A higher one than maxBaseLatency is a queue.
+	basePeriod, maxBaseLatency = 30 * time.Second, time.Second
+	// initialWindow operations may be open before any has ended. A newcomer counts as startOperationCount until its own show.
+	initialWindow, startOperationCount = 48, 2
+	// A sample has at least minSampleCount operations, and lasts at least minSampleDuration.
+	minSampleCount, minSampleDuration = 8, time.Second
+	// loadPeriod is the time over which started operations count as the load. It covers a usual GOP.
+	loadPeriod = 4 * time.Second
+	// The mean of rateCount samples counts too, or each dip of the load would admit viewers for good.
+	rateCount = 12
+	// targetUtilization leaves room for seeks, and for the error of the measured capacity.
+	targetUtilization = 0.85
+	// Without further saturation, the assumed capacity grows with the cube of the time, and has doubled after doublingTime.
+	doublingTime = time.Minute
+	// minKnownUtilization is the lowest reported utilization from which the capacity can be extrapolated.
+	minKnownUtilization = 0.5
+
+	tickCount, recentRateCount = int(loadPeriod / TickInterval), int(loadPeriod / minSampleDuration)
+)
+
+// State tells whether a newcomer may start.
+type State uint8
+
+// The states, best first.
+const (
+	// Free means that a newcomer may start now.
+	Free State = iota
+	// Queued means that earlier operations fill the window, as they do for moments in any burst.
+	Queued
+	// Full means that the load is at the measured capacity.
+	Full
+)
+
+// tick counts the operations of one TickInterval. openCount covers those that started in it.
+type tick struct {
+	startedCount, openCount, endedCount int
+	// newcomerCount is in operations, which are assumed to last for that tick.
+	newcomerCount int
+}
+
+// Meter measures one resource. The zero value is ready, and safe for concurrent use.
+type Meter struct {
+	mutex  sync.Mutex
+	origin time.Time
+	// ticks is indexed by the number of a tick, modulo tickCount. tickNumber is that of the current one.
+	ticks      [tickCount]tick
+	tickNumber int
+
+	// The current sample has had sampleCount operations since sampleStart, with a total of sampleLatency.
+	sampleStart, sampleLatency time.Duration
+	sampleCount                int
+	// rates holds the operations per second of the latest samples, the oldest first.
+	rates [rateCount]float64
+	// baseLatencies holds the lowest mean of the previous and of the current basePeriod. Zero is unknown.
+	baseLatencies [2]time.Duration
+	baseStart     time.Duration
+	// capacity is in operations per second, or zero if the resource has not been saturated. It was last at its limit at saturatedAt.
+	capacity    float64
+	saturatedAt time.Duration
+	// saturatedCount is the number of consecutive samples, up to the latest, whose wait exceeds saturationDelay.
+	saturatedCount int
+}
+
+// Operation is a result of StartOperation.
+type Operation struct{ startedAt time.Duration }
+
+// StartOperation counts an operation as open until EndOperation. One that the resource has refused should not be ended.
+func (m *Meter) StartOperation() Operation {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.advanceLocked()
+	m.getTick(0).startedCount++
+	m.getTick(0).openCount++
+	return Operation{now}
+}
+
+// EndOperation ends operation. Only one with isDone counts for the latency and the rate of the resource.
+func (m *Meter) EndOperation(operation Operation, isDone bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.advanceLocked()
+	if age := m.tickNumber - int(operation.startedAt/TickInterval); age < tickCount {
+		m.getTick(age).openCount--
+	}
+	if !isDone {
+		return
+	}
+	m.getTick(0).endedCount++
+	// The bound keeps a few very slow operations, as of one title or worker, from looking like a queue of all.
+	m.sampleLatency += min(now-operation.startedAt, 2*m.getMaxLatency())
+	if m.sampleCount++; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
+		m.endSample(now)
+	}
+}
+
+func (m *Meter) endSample(now time.Duration) {
+	latency, rate := m.sampleLatency/time.Duration(m.sampleCount), float64(m.sampleCount)/(now-m.sampleStart).Seconds()
+	m.sampleStart, m.sampleLatency, m.sampleCount = now, 0, 0
+	copy(m.rates[:], m.rates[1:])
+	m.rates[len(m.rates)-1] = rate
+	if now-m.baseStart >= basePeriod {
+		m.baseLatencies, m.baseStart = [...]time.Duration{m.baseLatencies[1], 0}, now
+	}
+	if m.baseLatencies[1] == 0 || latency < m.baseLatencies[1] {
+		m.baseLatencies[1] = max(latency, 1)
+	}
+	delay := latency - m.getBaseLatency()
+	if m.saturatedCount++; delay <= saturationDelay {
+		m.saturatedCount = 0
+	}
+	switch {
+	case m.saturatedCount > recentRateCount:
+		m.capacity, m.saturatedAt = computeMean(m.getRecentRates()), now
+	case m.saturatedCount > 0:
+		// After a pause of the resource, the highest rate is that at which it has served its backlog.
+		m.capacity, m.saturatedAt = slices.Max(m.getRecentRates()), now
+	case m.capacity > 0 && delay > confirmationDelay && rate > targetUtilization*m.capacity:
+		m.saturatedAt = now
+	case m.capacity > 0:
+		m.capacity = max(m.capacity, rate)
+	}
+}
+
+func (m *Meter) getRecentRates() []float64 { return m.rates[rateCount-recentRateCount:] }
+
+func computeMean(rates []float64) (mean float64) {
+	for _, rate := range rates {
+		mean += rate / float64(len(rates))
+	}
+	return mean
+}
+
+func (m *Meter) getBaseLatency() time.Duration {
+	base := maxBaseLatency
+	for _, latency := range m.baseLatencies {
+		if latency > 0 {
+			base = min(base, latency)
+		}
+	}
+	return base
+}
+
+func (m *Meter) getMaxLatency() time.Duration { return m.getBaseLatency() + maxQueueDelay }
+
+// getTick returns the tick that is age ticks before the current one.
+func (m *Meter) getTick(age int) *tick { return &m.ticks[(m.tickNumber-age+tickCount)%tickCount] }
+
+// advanceLocked returns the time since origin, and makes its tick the current one.
+func (m *Meter) advanceLocked() time.Duration {
+	if m.origin.IsZero() {
+		m.origin = time.Now().Add(-minSampleDuration) // The first sample then ends before a burst has built a queue.
+	}
+	now := time.Since(m.origin)
+	for m.tickNumber = max(m.tickNumber, int(now/TickInterval)-tickCount); m.tickNumber < int(now/TickInterval); {
+		m.tickNumber++
+		*m.getTick(0) = tick{}
+	}
+	return now
+}
+
+// GetState returns the state for a newcomer. utilization is what the owner of the resource has counted, or zero.
+func (m *Meter) GetState(utilization float64) State {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.computeStateLocked(utilization)
+}
+
+// AdmitNewcomer is GetState, and counts the first operations of a newcomer if the result is Free.
+func (m *Meter) AdmitNewcomer(utilization float64) State {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.computeStateLocked(utilization)
+	if state == Free {
+		m.getTick(0).newcomerCount += startOperationCount
+	}
+	return state
+}
+
+func (m *Meter) computeStateLocked(utilization float64) State {
+	now, windowTicks := m.advanceLocked(), int(m.getMaxLatency()/TickInterval)
+	startedCount, openCount := m.getTick(0).newcomerCount, m.getTick(0).newcomerCount
+	var endedCount, newcomerCount int
+	for age := range tickCount {
+		counted := m.getTick(age)
+		if startedCount += counted.startedCount; age <= 2*windowTicks {
+			openCount += counted.openCount
+		}
+		if age > 0 && age <= windowTicks {
+			endedCount, newcomerCount = endedCount+counted.endedCount, newcomerCount+counted.newcomerCount
+		}
+	}
+	load := max(float64(startedCount)/loadPeriod.Seconds(), computeMean(m.rates[:]))
+	switch {
+	case utilization >= 1 || startedCount > minSampleCount && (m.saturatedCount > 1 || load > m.computeMaxRate(now, utilization)):
+		return Full
+	// By Little's law, no more operations are open than end within their latency. Newcomers may need none of their own.
+	case openCount >= max(endedCount, newcomerCount, initialWindow):
+		return Queued
+	default:
+		return Free
+	}
+}
+
+// computeMaxRate returns the operations per second up to which newcomers start, or +Inf.
+func (m *Meter) computeMaxRate(now time.Duration, utilization float64) float64 {
+	maxRate := math.Inf(1)
+	if age := (now - m.saturatedAt).Seconds() / doublingTime.Seconds(); m.capacity > 0 {
+		maxRate = targetUtilization * m.capacity * (1 + age*age*age)
+	}
+	if utilization > minKnownUtilization {
+		maxRate = min(maxRate, max(computeMean(m.getRecentRates()), initialWindow/loadPeriod.Seconds())/utilization)
+	}
+	return maxRate
+}

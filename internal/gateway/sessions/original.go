@@ -1,0 +1,53 @@
+package sessions
+
+import (
+	"hash/maphash"
+	"time"
+
+	"github.com/dimora/playhead/internal/gateway/capacity"
+)
+
+// maxRemuxPacingTime is the time for which a newcomer to an original is postponed before it is refused.
+const maxRemuxPacingTime = time.Second
+
+func (s *session) mayRemux() bool { return s != nil && (s.isAdmittedToOriginal || s.HasPlayed()) }
+
+// MayRemux reports whether session id has passed AdmitToOriginal, or needs no admission because it has played.
+func (t *Table) MayRemux(id ID) (mayRemux bool) {
+	t.useGroup(maphash.String(t.seed, id.Name), func(_ time.Duration, g *Group) { mayRemux = g.findSession(id).mayRemux() })
+	return mayRemux
+}
+
+// AdmitToOriginal returns zero if session id may have segments remuxed from now on, and otherwise the time after which its
+// client should try again. remuxLoad is that of demand.Backpressure. If canPostpone, the call can take maxRemuxPacingTime.
+func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (retryDelay time.Duration) {
+	nameHash := maphash.String(t.seed, id.Name)
+	for pacedTime := time.Duration(0); ; pacedTime += capacity.TickInterval {
+		state := capacity.Free
+		t.useGroup(nameHash, func(now time.Duration, g *Group) {
+			current := g.getSession(now, id)
+			if !current.mayRemux() {
+				state = t.Remuxes.AdmitNewcomer(remuxLoad)
+			}
+			t.starts.mutex.Lock()
+			defer t.starts.mutex.Unlock()
+			if current.isAdmittedToOriginal = state == capacity.Free; current.isAdmittedToOriginal {
+				t.starts.endWaitLocked(nameHash)
+			} else if state == capacity.Full || !canPostpone || pacedTime >= maxRemuxPacingTime {
+				retryDelay = t.starts.scheduleRetryLocked(now, nameHash)
+				t.starts.remuxWaitEnd = max(t.starts.remuxWaitEnd, now+retryDelay+minRetryDelay)
+			}
+		})
+		if state == capacity.Free || retryDelay > 0 {
+			return retryDelay
+		}
+		time.Sleep(capacity.TickInterval)
+	}
+}
+
+// HasRemuxWaiters reports whether a session that AdmitToOriginal has refused is expected to retry.
+func (t *Table) HasRemuxWaiters() bool {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	return t.starts.remuxWaitEnd > time.Since(t.createdAt)
+}
