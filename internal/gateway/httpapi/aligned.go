@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"sort"
 	"sync"
 
@@ -33,7 +34,7 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 				return err
 			}
 			sources[offset], sourceEpochs[offset] = object.Data, object.Epochs
-			return s.Titles.CheckSealing(ctx, c.titleID, key.Title, object.IsSealed)
+			return s.Titles.CheckSealing(func() context.Context { return ctx }, c.titleID, key.Title, object.IsSealed)
 		})
 	}
 	if err := group.Wait(); err != nil {

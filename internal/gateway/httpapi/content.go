@@ -52,7 +52,7 @@ func (s *server) handleWithinBudget(c *call, handle func(*server, *call) error) 
 func (s *server) approveDelivery(c *call, isSealed bool, epochs segment.EpochRange) error {
 	if err := s.View.CheckEpoch(c.epoch, epochs); err != nil {
 		return err
-	} else if err := s.Titles.CheckSealing(c.getContext(), c.titleID, c.version, isSealed); err != nil {
+	} else if err := s.Titles.CheckSealing(c.getContext, c.titleID, c.version, isSealed); err != nil {
 		return err
 	}
 	title := s.View.AcquireTitle(c.titleID, c.version)

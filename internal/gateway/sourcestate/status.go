@@ -102,7 +102,8 @@ func (t *Tracker) RequirePresence(ctx context.Context, id string, version segmen
 
 // CheckSealing fails if an object of a version of title id is in clear although the title is encrypted. Only
 // sealed objects are authenticated, so the store could have forged it. An earlier version may have been a plain file.
-func (t *Tracker) CheckSealing(ctx context.Context, id string, version segment.TitleVersion, isSealed bool) error {
+// It calls getContext only if it may have to wait, because the context of a request starts a timer.
+func (t *Tracker) CheckSealing(getContext func() context.Context, id string, version segment.TitleVersion, isSealed bool) error {
 	if isSealed || t.describer != nil {
 		return nil
 	}
@@ -111,14 +112,14 @@ func (t *Tracker) CheckSealing(ctx context.Context, id string, version segment.T
 		defer title.Release()
 		status, wasSeenEncrypted := t.statuses.getLatest(id), isMarked(title, segment.TrackEncryptions)
 		if wasSeenEncrypted || status.Value.isEncrypted && status.Value.Title.TitleVersion != version {
-			status = t.statuses.reloadValue(ctx, id, sourceWaitTimeout) // Another gateway may have seen a change first.
+			status = t.statuses.reloadValue(getContext(), id, sourceWaitTimeout) // Another gateway may have seen a change first.
 		}
 		if wasSeenEncrypted && (status.Err != nil || !status.Value.isEncryptionKnown) {
 			return problem.Errorf(problem.VersionGone, "title %q was last seen encrypted: get the title again for its new URLs", id)
 		} else if !status.Value.isEncrypted {
 			return nil
 		}
-		if current, err := t.versions.SkipEndedGenerations(ctx, status.Value.Title); err != nil {
+		if current, err := t.versions.SkipEndedGenerations(getContext(), status.Value.Title); err != nil {
 			return err
 		} else if current.TitleVersion != version {
 			return cmp.Or(status.Err, problem.Errorf(problem.VersionGone,

@@ -166,7 +166,7 @@ func (r *Resolver) decodeManifest(
 	ctx context.Context, id string, version segment.TitleVersion, object *storeview.Object,
 ) (Manifest, error) {
 	manifest, err := segment.DecodeManifest(object.Data)
-	if err := cmp.Or(r.CheckSealing(ctx, id, version, object.IsSealed), err); err != nil {
+	if err := cmp.Or(r.CheckSealing(func() context.Context { return ctx }, id, version, object.IsSealed), err); err != nil {
 		return Manifest{}, err
 	}
 	return Manifest{
