@@ -49,6 +49,7 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 
 const (
 	purgeArguments        = "--scenario purge --seed 3 --duration 6s"
+	valuePurgeArguments   = purgeArguments + " --fake-segment-bytes 200"
 	restoreArguments      = "--scenario restore --seed 3 --duration 10s --load 0.4"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
@@ -64,6 +65,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 	}{
 		"random":             {arguments: "--seed 4 --duration 12s", counters: []string{checker.OriginalsCounter}},
 		"purge":              {arguments: purgeArguments},
+		"purge-values":       {arguments: valuePurgeArguments},
 		"restore":            {arguments: restoreArguments, minFaultCount: 2},
 		"power-loss":         {arguments: powerLossArguments},
 		"paused-worker":      {arguments: pausedWorkerArguments},
@@ -117,6 +119,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
+		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},
 		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},
 	} {
 		t.Run(string(bug), func(t *testing.T) {

@@ -47,6 +47,7 @@ func newChaosCommand() *cobra.Command {
 	flags.Float64Var(&config.Load, "load", 0.8, "must load on all workers but one")
 	flags.DurationVar(&config.Duration, "duration", 0, "length of the load (default: by scenario)")
 	flags.DurationVar(&config.Encoder.FakeCost, "fake-cost", 0, "CPU time of one fake 720p segment (default: by scenario)")
+	flags.IntVar(&config.Encoder.FakeSegmentBytes, "fake-segment-bytes", 0, "size of a fake segment (default: by scenario and seed)")
 	flags.StringVar(&config.Encoder.Name, "encoder", "", "fake, or ffmpeg on generated sealed titles (default: by seed)")
 	flags.StringVar(&config.Originals, "originals", "", "viewers of originals: none, stored or digest-only (default: by seed)")
 	flags.StringVar(&config.ColdTier, "cold-tier", "", "cold tier behind small store nodes: none, directory or seaweedfs")

@@ -55,6 +55,7 @@ const (
 	PurgeOfAllTitles      Name = "purge-of-all-titles"
 	CommitBeforeUpload    Name = "commit-before-upload"
 	URLIgnoresEpoch       Name = "url-ignores-epoch"
+	PurgeKeepsValues      Name = "purge-keeps-values"
 )
 
 // Further bugs that the simulation of the store must report.
@@ -73,6 +74,7 @@ const (
 	BarrierOfEarlierStart      Name = "barrier-of-earlier-start"
 	UncommittedEntryKeepsEpoch Name = "uncommitted-entry-keeps-epoch"
 	RestoreKeepsEpoch          Name = "restore-keeps-epoch"
+	ErasureBeforeFlush         Name = "erasure-before-flush"
 	LogWithoutHistory          Name = "log-without-history"
 )
 

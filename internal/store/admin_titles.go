@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -85,7 +86,9 @@ func (s *server) WaitReclaimed(
 	if request.ErasesUncommittedShards {
 		s.reclaimQueue.AddUnscannedFiles(s.shards)
 	}
-	if err := s.reclaimQueue.WaitReclaimed(ctx); err != nil {
+	var erasures errgroup.Group
+	erasures.Go(func() error { return s.eraseRetiredValues(ctx) })
+	if err := errors.Join(s.reclaimQueue.WaitReclaimed(ctx), erasures.Wait()); err != nil {
 		return nil, err
 	}
 	return &storepb.WaitReclaimedResponse{ShardBytes: s.shards.GetAllocatedBytes()}, s.coldTier.WaitUntilPurged(ctx)
@@ -102,11 +105,11 @@ func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.Admi
 			kind := entry.Key.Track.Kind()
 			hasMedia = hasMedia || kind == segment.KindVideo || kind == segment.KindAudio
 			usage.IsSuperseded = usage.IsSuperseded || entry.Key.Track == segment.TrackSuperseded
-			if usage.EntryCount++; entry.Pack == nil {
+			if usage.EntryCount++; entry.HasShards() {
 				shardSize := erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount))
 				usage.ShardBytes += int64(len(entry.Placement.Holders) * shardSize)
 				addSettledBytes(usage, entry, policy)
-			} else if entry.Pack != lastPack {
+			} else if entry.Pack != nil && entry.Pack != lastPack {
 				usage.PackBytes, lastPack = usage.PackBytes+int64(entry.Pack.Size), entry.Pack
 			}
 			return nil

@@ -49,6 +49,8 @@ func (s *server) estimateObjectBytes(shardBytes int64) (float64, error) {
 	for entry, err := range s.index.ScanEntries(segment.Key{}) {
 		if err != nil {
 			return 0, err
+		} else if !entry.HasShards() {
+			continue
 		}
 		sampledObjectBytes += entry.Size
 		sampledShardBytes += len(entry.Placement.Holders) * erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount))

@@ -91,7 +91,7 @@ func TestUnmountedMajorityCommitsNothingThroughALaggingNode(t *testing.T) {
 func TestPurgeOfDestroyedTitlesEndsTheLossOfAMajority(t *testing.T) {
 	c := startCluster(t, 3)
 	c.publishTitle("destroyed", 5)
-	kept, _, err := c.client.Publish(c.ctx, newKey("kept", 0), []byte("copy"), false)
+	kept, _, err := c.client.Publish(c.ctx, newKey("kept", 0), newRandomBytes(model.MaxValueBytes+1), false)
 	require.NoError(t, err)
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {})) // Every node has applied the commit.
 	lost := slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n.config.ID == kept.Placement.Holders[0].Node })
@@ -159,7 +159,7 @@ func (c *testCluster) readSeries() segment.Series {
 
 func TestUnreachableHolderDoesNotMakeATitleDestroyed(t *testing.T) {
 	c := startCluster(t, 3)
-	entry, _, err := c.client.Publish(c.ctx, newKey("a", 0), []byte("copy"), false)
+	entry, _, err := c.client.Publish(c.ctx, newKey("a", 0), newRandomBytes(model.MaxValueBytes+1), false)
 	require.NoError(t, err)
 	stopNodes(c.nodes[entry.Placement.Holders[0].Node-1])
 	for _, path := range c.nodes[entry.Placement.Holders[1].Node-1].listShardFiles() {

@@ -18,7 +18,7 @@ import (
 )
 
 // segmentSizes are those of 2 s of 720p, subtitles, 360p, audio and 1080p.
-var segmentSizes = []int{750_000, 90, 200_000, 32_000, 1_250_001}
+var segmentSizes = []int{750_000, 290, 200_000, 32_000, 1_250_001}
 
 func newTitle(id string) segment.TitleRef { return segment.NewTitleRef(id, "revision", "profile", 0) }
 

@@ -42,16 +42,31 @@ func (s *server) coordinateUpload(ctx context.Context, key segment.Key, request 
 	if request.HasSeries {
 		object.Series = new(segment.Series(request.Series))
 	}
-	written, err := s.writer.NewUpload(object).WriteShards(ctx)
+	commit := index.Commit{
+		Key: key, Digest: segment.ComputeDigest(request.Data), Size: len(request.Data), IsSealed: request.IsSealed,
+		Provenance: request.Provenance, Upload: model.Upload{ID: object.Upload},
+	}
+	var err error
+	if commit.Size <= model.MaxValueBytes {
+		commit.Value, commit.Series, err = request.Data, object.Series, s.checkSpaceForValue()
+	} else {
+		commit.Upload, err = s.writer.NewUpload(object).WriteShards(ctx)
+	}
 	if errors.Is(err, upload.ErrKeyTaken) {
 		return s.lookupEntry(key, storepb.Operation_REFRESH)
 	} else if err != nil {
 		return s.newEntryResponse(model.Entry{}, err)
 	}
-	return s.proposeCommit(ctx, request, index.Commit{
-		Key: key, Digest: segment.ComputeDigest(request.Data), Size: len(request.Data), IsSealed: request.IsSealed,
-		Provenance: request.Provenance, Upload: written,
-	})
+	return s.proposeCommit(ctx, request, commit)
+}
+
+// checkSpaceForValue applies the rule for copies, which need f+1 nodes that are not full.
+func (s *server) checkSpaceForValue() error {
+	policy := s.writer.GetPolicy(s.index.GetState())
+	if policy.Full != 0 && (policy.Active&^policy.Full).Len() <= policy.FaultTolerance {
+		return model.ErrFull
+	}
+	return nil
 }
 
 func (s *server) commitReceipts(ctx context.Context, key segment.Key, request *storepb.Request) *storepb.Response {
@@ -93,6 +108,8 @@ func (s *server) proposeCommit(ctx context.Context, request *storepb.Request, co
 		return s.newEntryResponse(results[0].Entry, nil)
 	case index.Retired:
 		return s.newEntryResponse(model.Entry{}, model.ErrRetired)
+	case index.SeriesEnded:
+		return s.newEntryResponse(model.Entry{}, model.ErrSeriesEnded)
 	case index.ConditionFailed:
 		return &storepb.Response{Code: storepb.Code_CONDITION_FAILED}
 	}

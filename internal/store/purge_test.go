@@ -192,7 +192,7 @@ func TestRemovalOfADeadNodeMakesRecentWatchTimesUncertain(t *testing.T) {
 func TestPurgeLeavesNoBytesBetweenLiveShards(t *testing.T) {
 	c := startCluster(t, 1)
 	var kept []model.Entry
-	for segmentIndex, size := range []int{10, 500, 3000} {
+	for segmentIndex, size := range []int{50, 500, 3000} {
 		_, _, err := c.client.Publish(c.ctx, newKey("purged", segmentIndex), bytes.Repeat([]byte("secret"), size), false)
 		require.NoError(t, err)
 		entry, _, err := c.client.Publish(c.ctx, newKey("kept", segmentIndex), newRandomBytes(size), false)
@@ -261,7 +261,7 @@ func TestCompactionKeepsSmallObjectsThroughConcurrentReadsAndRestarts(t *testing
 	const titleCount, segmentCount = 8, 60
 	var kept []model.Entry
 	for offset := range titleCount * segmentCount {
-		entry, _, err := c.client.Publish(c.ctx, newKey(fmt.Sprint(offset%titleCount), offset/titleCount), newRandomBytes(150), false)
+		entry, _, err := c.client.Publish(c.ctx, newKey(fmt.Sprint(offset%titleCount), offset/titleCount), newRandomBytes(300), false)
 		if require.NoError(t, err); offset%titleCount == 0 {
 			kept = append(kept, entry)
 		}

@@ -147,13 +147,13 @@ func TestRetentionPurgesNothingForHolesThatARestoreHasFilled(t *testing.T) {
 
 func TestRetentionPurgesNoMoreTitlesForRecordsThatShareBlocks(t *testing.T) {
 	// Each title takes 4% of the capacity, and every block holds records of all titles.
-	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes = 100_000 })
-	c.publishUnwatchedTitles(10, 40, 45)
+	c := startCluster(t, 1, func(config *store.Config) { config.CapacityBytes = 400_000 })
+	c.publishUnwatchedTitles(10, 40, 345)
 	c.setMinFreePercent(66)
 	c.waitUntil(func() bool { return c.countTitles() < 10 }, "the leader applies the policy")
 	c.requireNoRetentionPurge(8)
 	c.setMinFreePercent(85)
-	c.waitUntil(func() bool { return c.measureShardBytes() <= 15_000+2*4096 }, "the sparse blocks are compacted")
+	c.waitUntil(func() bool { return c.measureShardBytes() <= 60_000+2*4096 }, "the sparse blocks are compacted")
 	require.GreaterOrEqual(t, c.countTitles(), 3)
 	c.requireDurable(40 * c.countTitles())
 }

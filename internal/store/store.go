@@ -135,6 +135,9 @@ type server struct {
 	requestGate     *semaphore.Weighted
 	relayBytes      *semaphore.Weighted
 	concurrentReads *semaphore.Weighted
+	// erasureGate is a mutex for erasedLog, the position through which this process has erased the Raft log.
+	erasureGate *semaphore.Weighted
+	erasedLog   model.Position
 }
 
 // Run runs a store node until ctx is done, and then drains it.
@@ -154,8 +157,8 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	defer listener.Close()
 	s := &server{
 		config: config, name: environment.Name, logger: environment.Logger, processID: rand.Uint64(),
-		requestGate: semaphore.NewWeighted(math.MaxInt64),
-		relayBytes:  semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+		requestGate: semaphore.NewWeighted(math.MaxInt64), erasureGate: semaphore.NewWeighted(1),
+		relayBytes: semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
 	s.retiredTitles = otter.Must(&otter.Options[segment.TitleVersion, struct{}]{MaximumSize: maxCachedRetiredTitles})
 	s.exchange = transport.NewServer(s)
@@ -243,7 +246,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
 		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run, s.coldTier.Run,
-		s.repairer.MonitorFiles, s.repairer.ProbeDisk,
+		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures,
 		func(ctx context.Context) { s.reclaimQueue.FreePackedRecords(ctx, s.shards) },
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {

@@ -95,9 +95,9 @@ func (c *Config) applyDefaults() error {
 	}
 	c.Encoder = profile.Settings{
 		Name: cmp.Or(c.Encoder.Name, profile.NameFake), FakeCost: cmp.Or(c.Encoder.FakeCost, chosen.cost, 100*time.Millisecond),
-		FakeDeterministic: c.Seed%2 == 0,
+		FakeDeterministic: c.Seed%2 == 0, FakeSegmentBytes: c.Encoder.FakeSegmentBytes,
 	}
-	if !chosen.hasRealSizes {
+	if !chosen.hasRealSizes && c.Encoder.FakeSegmentBytes == 0 {
 		c.Encoder.FakeSegmentBytes = []int{smallSegmentBytes, largeSegmentBytes}[c.Seed/2%2]
 	}
 	return c.validate()

@@ -1,14 +1,22 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/dimora/playhead/internal/bench/audit"
 	"github.com/dimora/playhead/internal/bench/chaos/faultfs"
+	"github.com/dimora/playhead/internal/bench/checker"
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/launcher"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -35,14 +43,37 @@ func takeSnapshots(nodes []*node) map[*node]faultfs.Snapshot {
 
 func purgeTitles(i *injection) error {
 	i.affectedSegments = i.prober.drawReadySegments(i.random)
+	var purgedBodies [][]byte
 	for _, id := range i.affectedSegments {
 		// An earlier action may have left the title with nothing to purge.
 		if err := i.prober.playSegment(i.ctx, i.gateways.ListClients()[0], id); err != nil {
 			return err
 		}
 		i.purge.NamedTitles = append(i.purge.NamedTitles, id.Title)
+		// Only a fake segment with a random attempt has bytes that no later encode repeats.
+		if _, body := audit.FetchSegment(i.ctx, i.gateways.ListClients()[0], id, history.ClientReadBack); len(body) > 0 &&
+			!i.config.usesFFmpeg() && !i.config.Encoder.FakeDeterministic {
+			purgedBodies = append(purgedBodies, body[:min(len(body), model.MaxValueBytes)])
+		}
 	}
-	return i.completeCommand(append([]string{"purge", "--ids"}, i.purge.NamedTitles...)...)
+	err := i.completeCommand(append([]string{"purge", "--ids"}, i.purge.NamedTitles...)...)
+	if err == nil {
+		i.checkErasure(purgedBodies)
+	}
+	return err
+}
+
+// checkErasure records a violation if a file of a running store node holds one of purgedBodies.
+func (i *injection) checkErasure(purgedBodies [][]byte) {
+	for _, n := range i.listNodes(launcher.RoleStore) {
+		_ = filepath.WalkDir(n.DataDir, func(path string, _ fs.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path) // The node deletes files meanwhile.
+			if slices.ContainsFunc(purgedBodies, func(body []byte) bool { return bytes.Contains(content, body) }) {
+				i.history.WriteFailure(checker.Retirement, fmt.Errorf("%s holds a purged segment", path))
+			}
+			return nil
+		})
+	}
 }
 
 // restartStore stops all store nodes, calls changeDisks, and starts those that are then configured.

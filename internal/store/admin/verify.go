@@ -192,6 +192,8 @@ func (v *verifier) inspectObject(ctx context.Context, entry model.Entry) (findin
 	inspect := v.inspectShards
 	if entry.Pack != nil {
 		inspect = v.inspectPackedObject
+	} else if entry.Value != nil {
+		inspect = v.inspectValue
 	}
 	for range maxReadAttempts {
 		attemptContext, cancel := context.WithTimeout(ctx, shardReadTimeout)
@@ -229,6 +231,23 @@ func (v *verifier) inspectPackedObject(ctx context.Context, packed model.Entry) 
 		finding.IntactNodes = append(finding.IntactNodes, int(id))
 	}
 	finding.IsUnchecked = !finding.isDurable() && poll.Denying == 0
+	return finding
+}
+
+// inspectValue requires the value of entry in the indexes of f+1 nodes.
+func (v *verifier) inspectValue(ctx context.Context, entry model.Entry) Finding {
+	finding := Finding{
+		Key: entry.Key.String(), IsReadable: segment.ComputeDigest(entry.Value) == entry.Digest, IntactNodes: []int{},
+		RequiredCount: v.audit.FaultTolerance + 1, size: entry.Size,
+	}
+	if entry.IsSealed && finding.IsReadable {
+		finding.keyID = keyring.ReadKeyID(entry.Value)
+	}
+	holders, busy := v.client.pool.FindValueHolders(ctx, entry)
+	for _, id := range holders.ListIDs() {
+		finding.IntactNodes = append(finding.IntactNodes, int(id))
+	}
+	finding.IsUnchecked = finding.IsReadable && !finding.isDurable() && (holders|busy).Len() >= finding.RequiredCount
 	return finding
 }
 

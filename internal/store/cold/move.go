@@ -311,8 +311,9 @@ func putVerifiedObject(ctx context.Context, objects objectstore.Store, name stri
 	return err
 }
 
-// writeObjects writes the verified bytes of entries.
+// writeObjects writes the verified bytes of those entries whose value is not in the table.
 func (t *Tier) writeObjects(ctx context.Context, writer io.Writer, entries []model.Entry) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry model.Entry) bool { return !entry.HasShards() })
 	for _, batch := range splitEntries(entries, batchBytes, batchTableBytes) {
 		objects := make([][]byte, len(batch))
 		var reads errgroup.Group

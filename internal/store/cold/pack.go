@@ -37,16 +37,22 @@ type table map[segment.Key]tableRow
 
 func appendRow(buffer []byte, entry model.Entry) []byte {
 	buffer = binary.AppendUvarint(append(entry.Key.AppendTo(buffer), entry.Digest[:]...), uint64(entry.Size))
-	return model.AppendAttributes(buffer, entry.IsSealed, entry.Provenance, entry.Epochs.First)
+	return entry.AppendAttributes(buffer)
 }
 
 // readRow reverses appendRow, for the object at offset in pack.
 func readRow(input *codec.Decoder, pack *model.Pack, offset int) model.Entry {
 	entry := pack.NewEntry(input.ReadKey())
-	entry.Digest, entry.Size = input.ReadDigest(), int(input.ReadAtMost(uint64(max(pack.Size-offset, 0))))
-	entry.IsSealed, entry.Provenance, entry.Epochs.First = model.ReadAttributes(input)
+	entry.Digest, entry.Size = input.ReadDigest(), int(input.ReadUint32())
+	if entry.ReadAttributes(input); getDataSize(entry) > max(pack.Size-offset, 0) {
+		input.Fail()
+		entry.Size = 0
+	}
 	return entry
 }
+
+// getDataSize returns the number of bytes that entry has after the table of its pack.
+func getDataSize(entry model.Entry) int { return entry.Size - len(entry.Value) }
 
 // decodeTitleID returns the title ID in the first maxTitleRowEnd bytes of a pack, or "" unless it has titleHash.
 func decodeTitleID(prefix []byte, titleHash uint64) string {
@@ -65,7 +71,7 @@ func encodeTable(name model.PackName, titleID string, entries []model.Entry) (mo
 		encoded = appendRow(encoded, model.Entry{Provenance: []byte(titleID)})
 	}
 	for _, entry := range entries {
-		encoded, dataBytes = appendRow(encoded, entry), dataBytes+entry.Size
+		encoded, dataBytes = appendRow(encoded, entry), dataBytes+getDataSize(entry)
 	}
 	return model.Pack{
 		PackName: name, Size: len(encoded) + dataBytes, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded),
@@ -85,7 +91,7 @@ func decodeTable(pack model.Pack, encoded []byte) (table, error) {
 	for offset := pack.TableSize; input.Len() > 0; {
 		entry := readRow(input, &pack, offset)
 		rows[entry.Key] = tableRow{entry: entry, offset: offset}
-		offset += entry.Size
+		offset += getDataSize(entry)
 	}
 	return rows, input.Finish("pack table")
 }

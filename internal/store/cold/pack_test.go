@@ -71,7 +71,7 @@ func FuzzDecodeTable(f *testing.F) {
 		pack := model.Pack{Size: len(encoded) + 305, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded)}
 		rows, _ := decodeTable(pack, encoded)
 		for _, row := range rows {
-			require.LessOrEqual(t, row.offset+row.entry.Size, pack.Size)
+			require.LessOrEqual(t, row.offset+getDataSize(row.entry), pack.Size)
 		}
 	})
 }

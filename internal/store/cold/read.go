@@ -45,7 +45,9 @@ func (t *Tier) ReadObject(
 ) (complete model.Entry, data []byte, err error) {
 	startTime := time.Now()
 	err = t.readPack(ctx, packed, skipsCache, func(ctx context.Context, row tableRow) (err error) {
-		complete = row.entry
+		if complete, data = row.entry, row.entry.Value; data != nil {
+			return nil // The digest of the table covers it.
+		}
 		if data, err = t.readRange(ctx, packed.Pack.PackName, row.offset, complete.Size); err == nil &&
 			segment.ComputeDigest(data) != complete.Digest {
 			return fmt.Errorf("%w: %s does not match digest %s", ErrDamaged, packed.Key, complete.Digest)

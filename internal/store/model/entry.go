@@ -2,6 +2,7 @@
 package model
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -23,6 +24,9 @@ var (
 	// ErrConditionFailed means that nothing was committed, because the key that had to be absent has an entry.
 	ErrConditionFailed = errors.New("the key that the commit required to be absent has an entry")
 )
+
+// MaxValueBytes is the size of the largest object that is stored in its entry, without shards.
+const MaxValueBytes = 256
 
 // UploadID names one set of shards of one object. It is random, and unique
 // together with the object's key.
@@ -69,6 +73,8 @@ type Entry struct {
 	IsSealed bool
 	// Provenance is the publisher's record of what the object was made from. The store does not interpret it.
 	Provenance []byte
+	// Value is nil, or holds the stored bytes. Placement then has only an upload ID, and never changes.
+	Value []byte
 	// LogIndex is that of the commit, or 0 before format 8. It determines Epochs, which EpochState.LabelEntry sets.
 	LogIndex uint64
 	Epochs   segment.EpochRange
@@ -102,7 +108,7 @@ func DecodeEntry(encoded []byte) (Entry, error) {
 func (e Entry) AppendValue(buffer []byte) []byte {
 	buffer = append(buffer, e.Digest[:]...)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Size))
-	buffer = AppendAttributes(buffer, e.IsSealed, e.Provenance, e.Epochs.First)
+	buffer = e.AppendAttributes(buffer)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Revision))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(e.Placement.Upload))
 	buffer = append(buffer, e.Placement.DataShardCount, byte(len(e.Placement.Holders)))
@@ -114,7 +120,7 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 
 func readEntry(input *codec.Decoder, key segment.Key) Entry {
 	entry := Entry{Key: key, Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
-	entry.IsSealed, entry.Provenance, entry.Epochs.First = ReadAttributes(input)
+	entry.ReadAttributes(input)
 	entry.Revision = input.ReadUint32()
 	entry.Placement = Placement{Upload: UploadID(input.ReadFixed64()), DataShardCount: input.ReadUint8()}
 	entry.Placement.Holders = make([]Holder, input.ReadUint8())
@@ -132,38 +138,51 @@ const (
 	flagSealed = 1 << iota
 	flagProvenance
 	flagEpoch
+	flagValue
 	allFlags = 1<<iota - 1
 )
 
-// AppendAttributes appends the flags of an entry and the optional fields that they announce.
-func AppendAttributes(buffer []byte, isSealed bool, provenance []byte, epoch segment.Epoch) []byte {
+// AppendAttributes appends the flags of the entry and the optional fields that they announce.
+func (e Entry) AppendAttributes(buffer []byte) []byte {
 	flagOffset := len(buffer)
 	buffer = append(buffer, 0)
-	if isSealed {
+	if e.IsSealed {
 		buffer[flagOffset] |= flagSealed
 	}
-	if len(provenance) > 0 {
+	if len(e.Provenance) > 0 {
 		buffer[flagOffset] |= flagProvenance
-		buffer = codec.AppendString(buffer, string(provenance))
+		buffer = codec.AppendString(buffer, string(e.Provenance))
 	}
-	if epoch != 0 {
+	if e.Epochs.First != 0 {
 		buffer[flagOffset] |= flagEpoch
-		buffer = binary.AppendUvarint(buffer, uint64(epoch))
+		buffer = binary.AppendUvarint(buffer, uint64(e.Epochs.First))
+	}
+	if e.Value != nil {
+		buffer[flagOffset] |= flagValue
+		buffer = append(buffer, e.Value...)
 	}
 	return buffer
 }
 
-// ReadAttributes reverses AppendAttributes.
-func ReadAttributes(input *codec.Decoder) (isSealed bool, provenance []byte, epoch segment.Epoch) {
+// ReadAttributes reverses AppendAttributes. Size must be set.
+func (e *Entry) ReadAttributes(input *codec.Decoder) {
 	flags := input.ReadAtMost(allFlags)
+	e.IsSealed = flags&flagSealed != 0
 	if flags&flagProvenance != 0 {
-		provenance = []byte(input.ReadString())
+		e.Provenance = []byte(input.ReadString())
 	}
 	if flags&flagEpoch != 0 {
-		epoch = segment.Epoch(input.ReadUint32())
+		e.Epochs.First = segment.Epoch(input.ReadUint32())
 	}
-	return flags&flagSealed != 0, provenance, epoch
+	if flags&flagValue != 0 && (e.Size == 0 || e.Size > input.Len()) {
+		input.Fail()
+	} else if flags&flagValue != 0 {
+		e.Value = bytes.Clone(input.ReadFixed(e.Size))
+	}
 }
+
+// HasShards reports whether the bytes of the object are in the shard logs.
+func (e Entry) HasShards() bool { return e.Placement.DataShardCount > 0 }
 
 func (h Holder) appendTo(buffer []byte) []byte {
 	return binary.AppendUvarint(append(buffer, byte(h.Node), h.Shard), h.Address)

@@ -78,14 +78,14 @@ func (p Policy) FindRepairOwner(key segment.Key) model.NodeID {
 	return RotateByKey(p.Active.ListIDs(), key)[0]
 }
 
-// IsDurable reports whether the active holders of entry survive the loss of any minority.
+// IsDurable reports whether the active holders of entry survive the loss of any minority. A value is as durable as the index.
 func (p Policy) IsDurable(entry model.Entry) bool {
-	return (entry.Placement.GetNodes()&p.Active).Len()-p.FaultTolerance >= int(entry.Placement.DataShardCount)
+	return entry.Value != nil || (entry.Placement.GetNodes()&p.Active).Len()-p.FaultTolerance >= int(entry.Placement.DataShardCount)
 }
 
 // CanImprove reports whether a new placement of entry would have a larger k, or would move a copy off a nearly full node.
 func (p Policy) CanImprove(entry model.Entry) bool {
-	if dataShardCount, _ := p.PlanCode(entry.Size, p.Active, entry.Placement); dataShardCount > 1 {
+	if dataShardCount, _ := p.PlanCode(entry.Size, p.Active, entry.Placement); dataShardCount > 1 && entry.HasShards() {
 		return dataShardCount > int(entry.Placement.DataShardCount)
 	}
 	holders := entry.Placement.GetNodes()

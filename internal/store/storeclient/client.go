@@ -118,7 +118,7 @@ func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 	backoff := wait.NewBackoff(minRetryDelay, maxRetryDelay)
 	// A failure with a current placement may be due to this client's own links, so later attempts request a relay.
 	for operation := storepb.Operation_REFRESH; ; operation = storepb.Operation_RELAY {
-		if entry.Pack != nil {
+		if entry.Pack != nil && entry.Value == nil {
 			return c.readPackedObject(ctx, entry)
 		}
 		data, err := c.pool.ReadObject(ctx, entry)

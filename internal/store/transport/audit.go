@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/model"
@@ -38,4 +40,30 @@ func (p *Pool) ReadAllShards(ctx context.Context, entry model.Entry) ShardAudit 
 		}
 	}
 	return audit
+}
+
+// FindValueHolders returns the members whose index has entry.Value, and those that are reachable but could not look it up.
+func (p *Pool) FindValueHolders(ctx context.Context, entry model.Entry) (holders, busy model.NodeSet) {
+	members := slices.DeleteFunc(slices.Clone(p.GetMembers()), func(member Member) bool { return member.GetReachableState() == nil })
+	for _, member := range members {
+		busy |= model.NewNodeSet(member.ID)
+	}
+	fanout := Fanout{
+		Members: members, RequiredCount: GetFaultTolerance(p.GetMembers()) + 1,
+		NewRequest: func(int) *storepb.Request {
+			return &storepb.Request{Operation: storepb.Operation_GET, Key: entry.Key.AppendTo(nil)}
+		},
+		AcceptResponse: func(offset int, response *storepb.Response) bool {
+			node := model.NewNodeSet(members[offset].ID)
+			if response.Code != storepb.Code_UNAVAILABLE {
+				busy &^= node
+			}
+			if stored, err := model.DecodeEntry(response.Entry); err == nil && bytes.Equal(stored.Value, entry.Value) {
+				holders |= node
+			}
+			return holders&node != 0
+		},
+	}
+	fanout.SendHedged(ctx, NewHedgePolicy(), 0)
+	return holders, busy
 }

@@ -18,6 +18,9 @@ func (p *Pool) ReadObject(ctx context.Context, entry model.Entry) ([]byte, error
 
 // ReadWithPriority is ReadObject with the priority of its grants.
 func (p *Pool) ReadWithPriority(ctx context.Context, entry model.Entry, priority storepb.Priority) ([]byte, error) {
+	if entry.Value != nil && segment.ComputeDigest(entry.Value) == entry.Digest {
+		return slices.Clone(entry.Value), nil
+	}
 	holders := entry.Placement.Holders
 	// A shard that was corrupted before its checksum was computed shows only in
 	// the digest. One of the rotations leaves that shard out.

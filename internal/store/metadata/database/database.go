@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const quarantineSuffix = ".damaged"
+
 // ErrDamaged means that the files of a database are corrupt or incomplete.
 var ErrDamaged = errors.New("database is damaged")
 
@@ -79,7 +81,7 @@ func (c Config) DescribeDamage(cause error) error {
 
 // Quarantine renames the closed database to DIRECTORY.damaged, replacing an earlier one.
 func (c Config) Quarantine(cause error) error {
-	destination := c.Directory + ".damaged"
+	destination := c.Directory + quarantineSuffix
 	c.Logger.Error("quarantining a damaged database", "destination", destination, "error", cause)
 	return c.MoveTo(destination)
 }

@@ -12,10 +12,18 @@ import (
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
+// newEntry returns the entry without Placement and LogIndex.
+func (c Commit) newEntry() model.Entry {
+	return model.Entry{Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Provenance: c.Provenance, Value: c.Value}
+}
+
 func (c Commit) apply(tx *transaction) Result {
 	block, bit := locateInBlock(c.Key)
 	known := tx.presence.current[block]
 	if known.isRetired || tx.presence.retired[c.Key.Title] {
+		if c.Value != nil {
+			tx.scheduleLogErasure()
+		}
 		return Result{Outcome: Retired}
 	}
 	if known.bitmap&bit != 0 && !failpoint.IsActive(failpoint.LastWriteWins) {
@@ -30,19 +38,20 @@ func (c Commit) apply(tx *transaction) Result {
 		}
 		return Result{Outcome: Conflict, Entry: winner}
 	}
+	if c.Series != nil && tx.state.Series.HasEnded(*c.Series) {
+		return Result{Outcome: SeriesEnded}
+	}
 	if c.AbsentKey != nil {
 		if block, bit := locateInBlock(*c.AbsentKey); tx.presence.current[block].bitmap&bit != 0 {
 			return Result{Outcome: ConditionFailed}
 		}
 	}
 	placement, _ := tx.mergeReceipts(nil, c.Upload)
-	if !placement.IsDurable(tx.state.GetFaultTolerance()) {
+	if c.Value == nil && !placement.IsDurable(tx.state.GetFaultTolerance()) {
 		return Result{Outcome: NotDurable}
 	}
-	entry := model.Entry{
-		Key: c.Key, Digest: c.Digest, Size: c.Size, IsSealed: c.IsSealed, Provenance: c.Provenance, Placement: placement,
-		LogIndex: tx.state.AppliedIndex,
-	}
+	entry := c.newEntry()
+	entry.Placement, entry.LogIndex = placement, tx.state.AppliedIndex
 	tx.putEntry(entry)
 	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}
 	tx.state.EntryCount++
@@ -99,7 +108,7 @@ func (c ReplacePlacement) computePlacement(tx *transaction, old model.Entry) (mo
 		}
 		return placement, Applied
 	}
-	if isSameUpload || c.ExpectedRevision != old.Revision {
+	if isSameUpload || c.ExpectedRevision != old.Revision || !old.HasShards() {
 		return model.Placement{}, Conflict
 	}
 	placement, _ := tx.mergeReceipts(nil, c.Upload)
@@ -131,6 +140,7 @@ func (c RetireTitle) apply(tx *transaction) Result {
 		return nil
 	}))
 	tx.retirePacks(c.Title)
+	tx.scheduleErasure(c.Title)
 	title, err := getTitle(tx.batch, c.Title)
 	tx.recordError(err)
 	tx.delete(encodeWatchedKey(c.Title))

@@ -15,16 +15,20 @@ type Command interface {
 }
 
 // Commit makes an object ready if its key has no entry. Outcomes: Applied (also
-// for a repetition), Conflict, ConditionFailed, NotDurable and Retired.
+// for a repetition), Conflict, ConditionFailed, NotDurable, Retired and SeriesEnded.
 type Commit struct {
 	Key        segment.Key
 	Digest     segment.Digest
 	Size       int
 	IsSealed   bool
 	Provenance []byte
-	Upload     model.Upload
+	// Value, unless nil, holds the Size bytes of the object. Upload then has only an ID.
+	Value  []byte
+	Upload model.Upload
 	// AbsentKey, unless nil, must have no entry.
 	AbsentKey *segment.Key
+	// Series, unless nil, must not have ended. A commit with receipts needs none, because that end aborts them.
+	Series *segment.Series
 }
 
 // ReplacePlacement changes the placement of the entry at Key.
@@ -81,10 +85,12 @@ const (
 	NotFound
 	// ConditionFailed means that Commit.AbsentKey has an entry.
 	ConditionFailed
+	// SeriesEnded means that Commit.Series has ended.
+	SeriesEnded
 )
 
 func (o Outcome) String() string {
-	return [...]string{"applied", "conflict", "not durable", "retired", "not found", "condition failed"}[o]
+	return [...]string{"applied", "conflict", "not durable", "retired", "not found", "condition failed", "series ended"}[o]
 }
 
 // Result is the result of one command.

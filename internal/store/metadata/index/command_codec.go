@@ -37,6 +37,11 @@ const (
 	tagConditionalCommit
 )
 
+const (
+	// tagSeriesCommit and Commit.Series precede tagCommit or tagConditionalCommit.
+	tagSeriesCommit byte = 0x40 + iota
+)
+
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
 func AppendCommands(buffer []byte, commands ...Command) []byte {
 	for _, command := range commands {
@@ -59,11 +64,9 @@ func DecodeCommands(encoded []byte) ([]Command, error) {
 }
 
 func readCommand(input *codec.Decoder) Command {
-	switch input.ReadUint8() {
-	case tagCommit:
-		return readCommit(input, nil)
-	case tagConditionalCommit:
-		return readCommit(input, new(input.ReadKey()))
+	switch tag := input.ReadUint8(); tag {
+	case tagCommit, tagConditionalCommit, tagSeriesCommit:
+		return readCommit(input, tag)
 	case tagReplacePlacement:
 		return ReplacePlacement{Key: input.ReadKey(), ExpectedRevision: input.ReadUint32(), Upload: model.ReadUpload(input)}
 	case tagAbortUploads:
@@ -110,11 +113,23 @@ func readCommand(input *codec.Decoder) Command {
 	}
 }
 
-func readCommit(input *codec.Decoder, absentKey *segment.Key) Commit {
-	commit := Commit{AbsentKey: absentKey, Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
-	commit.IsSealed, commit.Provenance, _ = model.ReadAttributes(input)
-	commit.Upload = model.ReadUpload(input)
-	return commit
+func readCommit(input *codec.Decoder, tag byte) Commit {
+	var series *segment.Series
+	if tag == tagSeriesCommit {
+		series, tag = new(segment.Series(input.ReadUint32())), input.ReadUint8()
+	}
+	var absentKey *segment.Key
+	if tag == tagConditionalCommit {
+		absentKey = new(input.ReadKey())
+	} else if tag != tagCommit {
+		input.Fail()
+	}
+	entry := model.Entry{Key: input.ReadKey(), Digest: input.ReadDigest(), Size: int(input.ReadUint32())}
+	entry.ReadAttributes(input)
+	return Commit{
+		Key: entry.Key, Digest: entry.Digest, Size: entry.Size, IsSealed: entry.IsSealed, Provenance: entry.Provenance,
+		Value: entry.Value, Upload: model.ReadUpload(input), AbsentKey: absentKey, Series: series,
+	}
 }
 
 func readTime(input *codec.Decoder) time.Time { return time.Unix(int64(input.ReadUvarint()), 0) }
@@ -124,6 +139,9 @@ func appendTime(buffer []byte, value time.Time) []byte {
 }
 
 func (c Commit) appendTo(buffer []byte) []byte {
+	if c.Series != nil {
+		buffer = binary.AppendUvarint(append(buffer, tagSeriesCommit), uint64(*c.Series))
+	}
 	if c.AbsentKey == nil {
 		buffer = append(buffer, tagCommit)
 	} else {
@@ -131,7 +149,7 @@ func (c Commit) appendTo(buffer []byte) []byte {
 	}
 	buffer = append(c.Key.AppendTo(buffer), c.Digest[:]...)
 	buffer = binary.AppendUvarint(buffer, uint64(uint32(c.Size)))
-	return c.Upload.AppendTo(model.AppendAttributes(buffer, c.IsSealed, c.Provenance, 0))
+	return c.Upload.AppendTo(c.newEntry().AppendAttributes(buffer))
 }
 
 func (c ReplacePlacement) appendTo(buffer []byte) []byte {

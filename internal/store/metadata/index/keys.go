@@ -30,6 +30,12 @@ const (
 	prefixEpochs
 )
 
+const (
+	// prefixErasure alone holds the result of GetErasureIndex. With a retired title
+	// version, it is an empty record that exists while the tables of this database may hold values of that version.
+	prefixErasure byte = 0x20 + iota
+)
+
 const titleKeySize = 1 + segment.TitleVersionSize
 
 // titleComparer makes Bloom filters hold title versions instead of keys. They

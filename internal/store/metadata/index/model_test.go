@@ -36,10 +36,12 @@ func (m referenceIndex) applyCommand(command index.Command, logIndex uint64) (in
 		if commit.AbsentKey != nil && m.entries[*commit.AbsentKey].Key == *commit.AbsentKey {
 			return index.ConditionFailed, model.Entry{}
 		}
-		holders := []model.Holder{commit.Upload.Receipts[0].Holder}
-		placement := model.Placement{Upload: commit.Upload.ID, DataShardCount: 1, Holders: holders}
+		placement := model.Placement{Upload: commit.Upload.ID, DataShardCount: commit.Upload.DataShardCount, Holders: []model.Holder{}}
+		for _, receipt := range commit.Upload.Receipts {
+			placement.Holders = append(placement.Holders, receipt.Holder)
+		}
 		m.entries[commit.Key] = model.Entry{
-			Key: commit.Key, Size: commit.Size, IsSealed: true, Placement: placement, LogIndex: logIndex,
+			Key: commit.Key, Size: commit.Size, IsSealed: true, Value: commit.Value, Placement: placement, LogIndex: logIndex,
 		}
 	}
 	if m.entries[commit.Key].Placement.Upload != commit.Upload.ID {
@@ -84,6 +86,11 @@ func TestIndexAgreesWithModel(t *testing.T) {
 			key := title.Key(track, rapid.SampledFrom([]uint32{0, 1, 63, 64, 65, 128}).Draw(t, "index"))
 			upload := x.newUpload(model.UploadID(rapid.IntRange(1, 2).Draw(t, "upload")), 1, 1)
 			absentKey := rapid.SampledFrom([]*segment.Key{nil, nil, new(title.Key(segment.Track720p, 65))}).Draw(t, "absent key")
+			if rapid.Bool().Draw(t, "has value") {
+				return index.Commit{
+					Key: key, Size: 5, IsSealed: true, Value: []byte("value"), Upload: model.Upload{ID: upload.ID}, AbsentKey: absentKey,
+				}
+			}
 			return index.Commit{Key: key, Size: 300, IsSealed: true, Upload: upload, AbsentKey: absentKey}
 		})
 		t.Repeat(map[string]func(*rapid.T){
@@ -135,6 +142,7 @@ func FuzzDecode(f *testing.F) {
 		index.DeclareLost{}, index.SetDraining{IsDraining: true}, index.CompleteRepair{}, index.RemoveMember{},
 		index.SuspendDrain{IsSuspended: true}, index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
 	f.Add(index.AppendCommands(nil, index.StartEpoch{Nonce: 1, AfterIndex: 2}, index.Commit{AbsentKey: &testKey}))
+	f.Add(index.AppendCommands(nil, index.Commit{Size: 1, Value: []byte{1}, Series: new(segment.Series(1)), AbsentKey: &testKey}))
 	begin, commit := newMove(1, model.Entry{Key: testKey})
 	f.Add(index.AppendCommands(nil, index.SetColdTier{}, begin, commit, index.AbortPack{}, index.ForgetPack{}))
 	f.Add(commit.NewEntry(testKey).AppendTo(nil))

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,8 @@ type Log struct {
 	db     *pebble.DB
 	// endMarker is nil unless EnableEndMarker was called.
 	endMarker vfs.File
+	// isRecyclingSuspended is shared with the recyclingFS of db.
+	isRecyclingSuspended *atomic.Bool
 
 	closeMutex sync.Mutex
 	isClosed   bool
@@ -53,6 +56,8 @@ type Log struct {
 
 // Open opens or creates the log. The error wraps database.ErrDamaged if its files are corrupt.
 func Open(config database.Config) (*Log, error) {
+	isRecyclingSuspended := &atomic.Bool{}
+	config.FS = recyclingFS{config.FS, isRecyclingSuspended}
 	db, err := config.Open(&pebble.Options{
 		MemTableSize:                failpoint.ChooseValue(failpoint.SmallBuffers, uint64(memTableBytes), 32<<10),
 		MemTableStopWritesThreshold: 8, CacheSize: 3 * memTableBytes, L0StopWritesThreshold: 1000,
@@ -66,7 +71,7 @@ func Open(config database.Config) (*Log, error) {
 		db.Close()
 		return nil, config.DescribeDamage(err)
 	}
-	return &Log{config: config, db: db, metadata: metadata, spans: spans}, nil
+	return &Log{config: config, db: db, metadata: metadata, spans: spans, isRecyclingSuspended: isRecyclingSuspended}, nil
 }
 
 // CheckFiles calls database.Scrubber.CheckFiles. Like Flush, it is safe during and after Close.

@@ -15,7 +15,7 @@ import (
 // Update is one atomic write. Its parts take effect in field order.
 type Update struct {
 	HardState HardState
-	// CompactThrough, unless zero, is a committed position after Metadata.Compacted
+	// CompactThrough is ignored unless it follows Metadata.Compacted. It is a committed position
 	// that the index holds durably. The entries through it are deleted, and so are
 	// all others if the log does not contain it.
 	CompactThrough Position
@@ -65,7 +65,7 @@ func (l *Log) compact(batch *pebble.Batch, through Position) error {
 	isContained := l.Contains(through)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if through.Index == 0 || l.damage != nil {
+	if through.Index <= l.metadata.Compacted.Index || l.damage != nil {
 		return l.damage
 	}
 	startKey, endKey := encodeKey(l.metadata.Compacted.Index), encodeKey(through.Index+1)

@@ -56,6 +56,7 @@ func (c *checker) checkLeader(p *process) {
 func (c *checker) checkVersion(entry model.Entry) {
 	digest, isKnown := c.digests[entry.Key]
 	checkProperty(!isKnown || digest == entry.Digest, "key %s has two versions", entry.Key)
+	checkProperty(entry.Value == nil || segment.ComputeDigest(entry.Value) == entry.Digest, "key %s has a wrong value", entry.Key)
 	c.digests[entry.Key] = entry.Digest
 }
 

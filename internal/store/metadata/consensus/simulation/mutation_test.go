@@ -21,6 +21,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.PollOfMajority, failpoint.PollWithoutLogCopy, failpoint.PollInOneRound, failpoint.PollReplyBeforeSync,
 	failpoint.UnilateralLostDeclaration, failpoint.BarrierOfEarlierStart,
 	failpoint.RestoreKeepsEpoch, failpoint.UncommittedEntryKeepsEpoch, failpoint.LogWithoutHistory,
+	failpoint.ErasureBeforeFlush,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,6 +50,8 @@ func (sim *cluster) runOperation() {
 		return
 	}
 	switch choice := sim.random.IntN(100); {
+	case choice < 10:
+		sim.publishValue(key)
 	case choice < 70:
 		sim.publishObject(key)
 	case choice < 80:
@@ -58,8 +61,10 @@ func (sim *cluster) runOperation() {
 		}
 	case choice < 86:
 		node.propose(func([]index.Result) {}, index.AbortUploads{BeforeIndex: node.process.storage.Index.GetState().AppliedIndex})
-	case choice < 99:
+	case choice < 97:
 		node.process.collectShards()
+	case choice < 99:
+		node.process.compactLogForErasure()
 	default:
 		node.propose(func([]index.Result) {}, index.RetireTitle{Title: title})
 	}
@@ -69,6 +74,30 @@ func (sim *cluster) publishObject(key segment.Key) {
 	upload, faultTolerance := sim.writeShards(key)
 	digest := segment.ComputeDigest(fmt.Append(nil, upload.ID))
 	sim.submitUpload(key, faultTolerance, index.Commit{Key: key, Digest: digest, Upload: upload})
+}
+
+func (sim *cluster) publishValue(key segment.Key) {
+	upload := model.Upload{ID: model.UploadID(sim.random.Uint64())}
+	value := fmt.Append(nil, upload.ID)
+	sim.submitUpload(key, 0, index.Commit{Key: key, Digest: segment.ComputeDigest(value), Size: len(value), Value: value, Upload: upload})
+}
+
+// compactLogForErasure does what consensus.Node.EraseLog does before it rewrites files.
+func (p *process) compactLogForErasure() {
+	logIndex, err := p.storage.Index.GetErasureIndex()
+	if err != nil || logIndex == 0 {
+		return
+	}
+	requireNoError(p.storage.Index.FlushThrough(context.Background(), logIndex))
+	p.execute(func() {
+		p.replica.CompactLog(logIndex, func(isCompacted bool) {
+			if isCompacted {
+				p.coverage["erased log"]++
+				firstIndex, _ := p.storage.Log.FirstIndex()
+				checkProperty(firstIndex > logIndex, "node %d has log entry %d after an erasure through %d", p.id, firstIndex, logIndex)
+			}
+		})
+	})
 }
 
 func (sim *cluster) writeShards(key segment.Key) (upload model.Upload, faultTolerance int) {
@@ -98,7 +127,7 @@ func (sim *cluster) submitUpload(key segment.Key, faultTolerance int, command in
 		spareCount := len(entry.Placement.Holders) - int(entry.Placement.DataShardCount)
 		// A removal since the write can lower f.
 		minSpareCount := min(faultTolerance, sim.checker.shrunkTolerance)
-		checkProperty(outcome != index.Applied || spareCount >= minSpareCount, "key %s has %d spare shards", key, spareCount)
+		checkProperty(outcome != index.Applied || entry.Value != nil || spareCount >= minSpareCount, "key %s has %d spare shards", key, spareCount)
 	}
 	for range pickOne(sim, 1, 1, 2) {
 		restoreCount := sim.restoreCount

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/store/metadata/index"
+	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/wait"
+)
+
+const (
+	// erasureInterval is the delay between two erasures that no purge waits for.
+	erasureInterval = 30 * time.Second
+	// maxFollowerDelay bounds the wait for a reachable member, which needs a snapshot if the log is erased before it has applied it.
+	maxFollowerDelay = 2 * time.Second
+)
+
+// runErasures completes the purges that nobody waits for.
+func (s *server) runErasures(ctx context.Context) {
+	for wait.Sleep(ctx, erasureInterval) == nil {
+		if s.consensus.GetStatus().Reason != "" {
+			continue
+		}
+		if err := s.eraseRetiredValues(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("could not erase purged values from the log and the index", "error", err)
+		}
+	}
+}
+
+// eraseRetiredValues removes from this node's files each model.Entry.Value of the title versions that it knows as retired.
+func (s *server) eraseRetiredValues(ctx context.Context) error {
+	if err := s.erasureGate.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.erasureGate.Release(1)
+	history := s.index.GetState().GetHistory()
+	logIndex, err := s.index.GetErasureIndex()
+	if err != nil || logIndex == 0 || failpoint.IsActive(failpoint.PurgeKeepsValues) {
+		return err
+	}
+	var erasures errgroup.Group
+	erasures.Go(func() error {
+		err := s.index.EraseRetiredValues(ctx)
+		for errors.Is(err, index.ErrSnapshotOpen) && wait.Sleep(ctx, stateRefreshInterval) == nil {
+			err = s.index.EraseRetiredValues(ctx)
+		}
+		return err
+	})
+	if logIndex > s.erasedLog.AppliedIndex || history.HasDivergedFrom(s.erasedLog) {
+		s.waitForFollowers(ctx, logIndex)
+		if err = s.consensus.EraseLog(ctx, logIndex); err == nil {
+			history.AppliedIndex = logIndex
+			s.erasedLog = history.GetPosition()
+		}
+	}
+	return errors.Join(err, erasures.Wait())
+}
+
+func (s *server) waitForFollowers(ctx context.Context, logIndex uint64) {
+	ctx, cancel := context.WithTimeout(ctx, maxFollowerDelay)
+	defer cancel()
+	isBehind := func(member transport.Member) bool {
+		return member.GetReachableState() != nil && member.GetReachableState().GetAppliedIndex() < logIndex
+	}
+	_ = wait.NewBackoff(stateRefreshInterval, stateRefreshInterval).Retry(ctx, func() bool {
+		return !slices.ContainsFunc(s.writer.Pool.GetMembers(), isBehind)
+	})
+}

@@ -1,0 +1,97 @@
+package index
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dimora/playhead/internal/failpoint"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/model/codec"
+)
+
+// maxSeparateCompactions is the number of title versions above which one compaction of all their keys is cheaper.
+const maxSeparateCompactions = 32
+
+// ErrSnapshotOpen means that a snapshot keeps the values of retired title versions on the disk.
+var ErrSnapshotOpen = errors.New("another store node is copying the index")
+
+func (tx *transaction) scheduleErasure(title segment.TitleVersion) {
+	tx.put(title.AppendTo([]byte{prefixErasure}), nil)
+	tx.scheduleLogErasure()
+}
+
+func (tx *transaction) scheduleLogErasure() {
+	tx.put([]byte{prefixErasure}, binary.AppendUvarint(nil, tx.state.AppliedIndex))
+}
+
+// GetErasureIndex returns 0, or a log index after which no applied log entry holds a value of a retired title version.
+func (x *Index) GetErasureIndex() (logIndex uint64, err error) {
+	err = x.read(func(db *pebble.DB) (err error) {
+		logIndex, _, err = database.Get(db, []byte{prefixErasure}, decodeLogIndex)
+		return err
+	})
+	return logIndex, err
+}
+
+func decodeLogIndex(value []byte) (uint64, error) {
+	input := codec.NewDecoder(value)
+	return input.ReadUvarint(), input.Finish("log index")
+}
+
+// EraseRetiredValues rewrites the tables that hold deleted entries of retired title versions.
+func (x *Index) EraseRetiredValues(ctx context.Context) error {
+	return x.read(func(db *pebble.DB) error {
+		var titles []segment.TitleVersion
+		bounds := &pebble.IterOptions{LowerBound: []byte{prefixErasure, 0}, UpperBound: []byte{prefixErasure + 1}}
+		err := useIterator(db, bounds, func(iterator *pebble.Iterator) error {
+			for iterator.First(); iterator.Valid(); iterator.Next() {
+				titles = append(titles, codec.NewDecoder(iterator.Key()[1:]).ReadTitle())
+			}
+			return nil
+		})
+		if err != nil || len(titles) == 0 {
+			return err
+		} else if x.hasOpenSnapshot() {
+			return ErrSnapshotOpen
+		}
+		var ranges []pebble.KeyRange
+		for _, title := range titles {
+			ranges = append(ranges, pebble.KeyRange{Start: encodeTombstoneKey(title), End: encodeTitleEnd(title)})
+		}
+		if len(ranges) > maxSeparateCompactions {
+			ranges = []pebble.KeyRange{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
+		}
+		if err := x.config.Join(currentDirectory).EraseDeletedKeys(ctx, db, ranges...); err != nil {
+			return err
+		}
+		for _, title := range titles {
+			if err := db.Delete(title.AppendTo([]byte{prefixErasure}), pebble.NoSync); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (x *Index) hasOpenSnapshot() bool {
+	for range x.snapshots.Range {
+		return true
+	}
+	return false
+}
+
+// FlushThrough makes the log entries through logIndex durable in the index, or fails if it has not applied them.
+func (x *Index) FlushThrough(ctx context.Context, logIndex uint64) error {
+	return x.read(func(db *pebble.DB) error {
+		if x.GetState().AppliedIndex < logIndex {
+			return ErrUnavailable
+		} else if failpoint.IsActive(failpoint.ErasureBeforeFlush) {
+			return nil
+		}
+		return database.Flush(ctx, db)
+	})
+}
