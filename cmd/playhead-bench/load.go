@@ -37,7 +37,8 @@ func newLoadCommand() *cobra.Command {
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
 	flags.BoolVar(&config.UsesWarmRanges, "warm-ranges", false,
 		"implies --warm; viewers who start in a popular stretch request only the first 4 KiB of each segment")
-	flags.UintVar(&config.HashInterval, "hash-one-in", 1, "hash and parse one in so many segments, and discard the bytes of the others")
+	flags.UintVar(&config.HashInterval, "hash-one-in", 1,
+		"hash and parse one in so many segments, and discard the bytes of the others")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every subset (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")

@@ -27,8 +27,10 @@ func newOriginalsCommand() *cobra.Command {
 	config := originals.Config{Workload: workload.Config{Name: "scatter", OriginalShare: 1}}
 	flags := command.Flags()
 	flags.StringVar(&config.Program, "program", "", "playhead to measure (default: the one beside this program)")
-	flags.StringVar(&config.Directory, "directory", "", "new directory that keeps the archive, store and logs (default: a temporary one)")
-	flags.StringVar(&config.ClipPath, "clip", "", "file that is looped to the title (default: 3 Mbit/s of H.264 and AAC in GOPs of 4 s)")
+	flags.StringVar(&config.Directory, "directory", "",
+		"new directory that keeps the archive, store and logs (default: a temporary one)")
+	flags.StringVar(&config.ClipPath, "clip", "",
+		"file that is looped to the title (default: 3 Mbit/s of H.264 and AAC in GOPs of 4 s)")
 	flags.DurationVar(&config.TitleDuration, "title-duration", 30*time.Minute, "length of each title")
 	flags.StringVar(&config.Format, "format", "chunks", "chunks (AES-256-GCM), age or plain")
 	flags.IntVar(&config.ChunkBytes, "chunk-bytes", 16<<20, "plaintext size of a chunk")
@@ -36,7 +38,8 @@ func newOriginalsCommand() *cobra.Command {
 	flags.Float64Var(&config.SourceBytesPerSecond, "source-bytes-per-second", 0, "bandwidth of S3 (default: 300e6 for each worker)")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use mutual TLS and tokens")
 	flags.StringVar(&config.Preparation, "prepare", "copy", "copy (the index of one title to all), index, probe or none")
-	coreCounts := flags.StringToInt("cores", nil, "core counts of worker, gateway, store and tools (default: 3, 2, 2 and 1 of every 8)")
+	coreCounts := flags.StringToInt("cores", nil,
+		"core counts of worker, gateway, store and tools (default: 3, 2, 2 and 1 of every 8)")
 	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways, which share their cores")
 	flags.IntVar(&config.Workload.ViewerCount, "viewers", 150, "number of concurrent viewers")
 	seconds := flags.Uint16("seconds", 75, "length of the trace")

@@ -17,8 +17,6 @@ const ArchivedSidecarsSeparator = "+"
 // Inspector is a Catalog whose titles can change in ways that their revision does
 // not show. Its methods need no decryption key.
 type Inspector interface {
-	// IsRemote reports whether each call costs a request.
-	IsRemote() bool
 	// IsEncrypted reports whether File.IsEncrypted would be true for the title.
 	IsEncrypted(ctx context.Context, name string) (bool, error)
 	// GetSidecarRevision returns a token that changes whenever a sidecar of the
@@ -26,6 +24,12 @@ type Inspector interface {
 	GetSidecarRevision(ctx context.Context, name string) (string, error)
 	// OpenStamped is Catalog.Open, but returns nil unless the result would be a StampedFile.
 	OpenStamped(ctx context.Context, name, revision string) (StampedFile, error)
+}
+
+// RemoteCatalog is a Catalog that can be behind a network.
+type RemoteCatalog interface {
+	// IsRemote reports whether each call costs a request.
+	IsRemote() bool
 }
 
 // ChunkInspector is a Catalog with titles that consist of several objects.

@@ -28,13 +28,15 @@ func TestDiscardedBodyIsReceivedWholeWithoutACopy(t *testing.T) {
 	gateway := newClient(server.URL, "", nil)
 	whole, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: "/"})
 	require.NoError(t, err)
+	request := client.SegmentRequest{URL: "/", PrefixBytes: prefixBytes, DiscardRest: discardBody}
 	for range 2 {
-		received, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: "/", PrefixBytes: prefixBytes, DiscardRest: discardBody})
+		received, err := gateway.GetSegment(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, computeVersion(whole), computeVersion(received))
 	}
 	require.Zero(t, bytes.Count(discardTarget[2*prefixBytes:], []byte{1}))
-	_, err = gateway.GetSegment(t.Context(), client.SegmentRequest{URL: "/truncated", PrefixBytes: prefixBytes, DiscardRest: discardBody})
+	request.URL = "/truncated"
+	_, err = gateway.GetSegment(t.Context(), request)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 

@@ -184,7 +184,8 @@ func (r *replay) waitForStart(ctx context.Context) (*client.Status, error) {
 		return nil, err
 	}
 	r.recorder.Cluster.WorkerSlots, r.recorder.Cluster.Encoder = status.WorkerSlots, convertSettings(status.Encoder)
-	if r.Trace.Titles[0].Cost != nil && len(r.ReadyAtStart) == 0 && !r.PrefersOriginals && status.Store.SegmentCount > maxKeyRecordCount {
+	if r.Trace.Titles[0].Cost != nil && len(r.ReadyAtStart) == 0 && !r.PrefersOriginals &&
+		status.Store.SegmentCount > maxKeyRecordCount {
 		r.Logger.Warn("the store is not empty, but load assumes that calibrated titles are cold",
 			"segment_count", status.Store.SegmentCount)
 	}

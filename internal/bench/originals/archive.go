@@ -40,7 +40,9 @@ func (b *benchmark) createArchive(ctx context.Context) error {
 		return err
 	}
 	// Originals need no encode, so the video has no encode costs.
-	video := calibration.Video{DurationSeconds: b.TitleDuration.Seconds(), SizeBytes: uint64(size), EncodeCPUSeconds: []float64{0, 0, 0}}
+	video := calibration.Video{
+		DurationSeconds: b.TitleDuration.Seconds(), SizeBytes: uint64(size), EncodeCPUSeconds: []float64{0, 0, 0},
+	}
 	for number := range titleCount {
 		video.Names = append(video.Names, fmt.Sprint(number+1, "/", plainName, Formats[b.Format]))
 	}
@@ -66,7 +68,8 @@ func (b *benchmark) writePlainTitle(ctx context.Context) (size int64, err error)
 		}
 	}
 	// With one input, each loop would last as long as the longer stream, and leave a gap in the other.
-	if _, err := b.runProgram(ctx, "ffmpeg", "-v", "error", "-stream_loop", "-1", "-i", clipPath, "-stream_loop", "-1", "-i", clipPath,
+	if _, err := b.runProgram(ctx, "ffmpeg", "-v", "error",
+		"-stream_loop", "-1", "-i", clipPath, "-stream_loop", "-1", "-i", clipPath,
 		"-map", "0:V:0", "-map", "1:a:0?", "-t", fmt.Sprint(b.TitleDuration.Seconds()), "-c", "copy", plainName); err != nil {
 		return 0, err
 	}
@@ -101,7 +104,8 @@ func (b *benchmark) writeContent(ctx context.Context) error {
 		os.WriteFile(b.getPath("zero.key"), fmt.Appendf(nil, "%064d\n", 0), 0o600)); err != nil {
 		return err
 	}
-	_, err = b.runCommands(ctx, "onboard "+contentDirectory+" --chunks part-* --aes-keys zero.key --identity source.key --assume-complete")
+	_, err = b.runCommands(ctx,
+		"onboard "+contentDirectory+" --chunks part-* --aes-keys zero.key --identity source.key --assume-complete")
 	return err
 }
 

@@ -62,22 +62,9 @@ func (p *titleProbe) carriesOnlyStereo(ctx context.Context, audio *media.Audio) 
 				"-map", "0:" + description.FormatSelector(&audio.Stream), "-ac", strconv.Itoa(audio.ChannelCount), "-f", "s16le", "pipe:1",
 			})}
 		err := p.runner.Run(ctx, command, func(output io.Reader) error {
-			for buffer := make([]byte, 2*4096*audio.ChannelCount); ; {
-				byteCount, err := io.ReadFull(output, buffer)
-				for index := range byteCount / 2 {
-					sample := int(int16(binary.LittleEndian.Uint16(buffer[2*index:])))
-					if magnitude := max(sample, -sample); magnitude > maxSilentSample && index%audio.ChannelCount >= 2 {
-						return errSurroundSample
-					} else if magnitude >= minAudibleSample {
-						isAudible = true
-					}
-				}
-				if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-			}
+			peak, err := measureStereoPeak(output, audio.ChannelCount)
+			isAudible = isAudible || peak >= minAudibleSample
+			return err
 		})
 		if errors.Is(err, errSurroundSample) {
 			return false, nil
@@ -86,4 +73,22 @@ func (p *titleProbe) carriesOnlyStereo(ctx context.Context, audio *media.Audio) 
 		}
 	}
 	return isAudible, nil
+}
+
+// measureStereoPeak reads interleaved 16-bit samples. It fails with errSurroundSample at the first sound after two channels.
+func measureStereoPeak(samples io.Reader, channelCount int) (peak int, _ error) {
+	for buffer := make([]byte, 2*4096*channelCount); ; {
+		byteCount, err := io.ReadFull(samples, buffer)
+		for index := range byteCount / 2 {
+			sample := int(int16(binary.LittleEndian.Uint16(buffer[2*index:])))
+			if peak = max(peak, sample, -sample); max(sample, -sample) > maxSilentSample && index%channelCount >= 2 {
+				return peak, errSurroundSample
+			}
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return peak, nil
+		} else if err != nil {
+			return peak, err
+		}
+	}
 }

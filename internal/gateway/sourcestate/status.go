@@ -149,10 +149,10 @@ func (t *Tracker) LookUpStatus(ctx context.Context, id string) *Observation[Stat
 
 // selectRefreshInterval retries a failure early, unless the source is throttling and the title can play without an answer.
 func (t *Tracker) selectRefreshInterval(status *Observation[Status]) time.Duration {
-	switch {
-	case status.Err != nil && !(status.Value.HasTitle() && errors.Is(status.Err, source.ErrThrottled)):
+	switch remote, _ := t.config.Catalog.(source.RemoteCatalog); {
+	case status.Err != nil && (!status.Value.HasTitle() || !errors.Is(status.Err, source.ErrThrottled)):
 		return statusRetryInterval
-	case t.inspector != nil && t.inspector.IsRemote() && !status.Value.IsNewerThanMarkers():
+	case remote != nil && remote.IsRemote() && !status.Value.IsNewerThanMarkers():
 		return remoteRefreshInterval
 	}
 	return statusRefreshInterval

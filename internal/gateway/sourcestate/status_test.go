@@ -13,15 +13,15 @@ import (
 	"github.com/dimora/playhead/internal/source"
 )
 
-type remoteInspector struct{ source.Inspector }
+type remoteCatalog struct{ source.Catalog }
 
-func (remoteInspector) IsRemote() bool { return true }
+func (remoteCatalog) IsRemote() bool { return true }
 
 func TestRemoteStatusIsPolledRarelyAndNeverExpires(t *testing.T) {
 	for _, laterErr := range []error{nil, source.ErrThrottled} {
 		synctest.Test(t, func(t *testing.T) {
 			var loadCount atomic.Int64
-			tracker := &Tracker{inspector: remoteInspector{}}
+			tracker := &Tracker{config: Config{Catalog: remoteCatalog{}}}
 			tracker.statuses = newPoller(t.Context(), func(_ context.Context, id string, _ Status) (Status, error) {
 				if time.Sleep(100 * time.Millisecond); loadCount.Add(1) > 1 && laterErr != nil {
 					return Status{}, laterErr

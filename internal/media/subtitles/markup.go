@@ -28,7 +28,8 @@ var (
 	// codeReplacer converts the codes of SubStation Alpha that converters leave in other formats. `\n` is too common as text.
 	codeReplacer = strings.NewReplacer(`\N`, "\n", `\h`, "\u00a0", `\{`, "&#123;", `\}`, "&#125;")
 	// literalBackslash matches the signs of a Windows path, of LaTeX or of source code, in which backslashes are text.
-	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|\pL{2}\\h\p{Ll}|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)`)
+	literalBackslash = regexp.MustCompile(`\\[^Nh{}]|\pL{2}\\h\p{Ll}` +
+		`|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)`)
 	// ambiguousCode matches a code that can also be the separator of an account or a relative path: `FBI\Nand`, `ACME\Nina`.
 	ambiguousCode = regexp.MustCompile(`[\pL\pN]\\N(?:\p{Ll}|\p{Lu}{2})`)
 

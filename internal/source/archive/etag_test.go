@@ -45,7 +45,8 @@ func newETagFixture(t *testing.T) *etagFixture {
 	for _, name := range []string{"film/0", "film/1"} {
 		stored := f.readObject(name)
 		chunks = append(chunks, &sealed.Chunk{
-			Name: name, Cipher: sealed.CipherGCM, Size: etagChunkBytes, StoredSize: int64(len(stored)), Key: key, ETag: computeETag(stored),
+			Name: name, Cipher: sealed.CipherGCM, Size: etagChunkBytes, StoredSize: int64(len(stored)), Key: key,
+			ETag: computeETag(stored),
 		})
 	}
 	require.NoError(t, f.writer.WriteManifest(t.Context(), f.statReplaced("film.playhead"), chunks))
@@ -55,11 +56,12 @@ func newETagFixture(t *testing.T) *etagFixture {
 		if writer.Header().Set("ETag", `"`+computeETag(data)+`"`); sealed.IsManifestName(request.URL.Path) {
 			writer.Header().Set("ETag", `"manifest"`)
 		}
-		if f.isThrottled.Load() {
+		switch {
+		case f.isThrottled.Load():
 			http.Error(writer, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
-		} else if err != nil {
+		case err != nil:
 			http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
-		} else {
+		default:
 			http.ServeContent(writer, request, "", time.Unix(1e9, 0), bytes.NewReader(data))
 		}
 	}))
@@ -94,7 +96,7 @@ func (f *etagFixture) readInEveryWay(ctx context.Context) (errs []error) {
 func TestChunkWithAnotherETagNeedsItsRecordedTag(t *testing.T) {
 	f := newETagFixture(t)
 	indexed := sealed.WithDigestStore(t.Context(), &memoryDigestStore{})
-	require.NoError(t, f.runPass(indexed, "film.playhead"))
+	require.NoError(t, f.runPass(indexed))
 	f.copyCount.Add(1)
 	require.Equal(t, make([]error, 3), f.readInEveryWay(indexed))
 	for _, err := range f.readInEveryWay(sealed.WithDigestStore(t.Context(), &memoryDigestStore{})) {

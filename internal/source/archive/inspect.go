@@ -19,7 +19,7 @@ import (
 // parallelSidecarStats is the number of sidecars whose revision is read at a time.
 const parallelSidecarStats = 8
 
-// IsRemote implements source.Inspector.
+// IsRemote implements source.RemoteCatalog.
 func (c *Catalog) IsRemote() bool { return c.store.IsRemote() }
 
 // IsEncrypted implements source.Inspector.

@@ -45,8 +45,8 @@ func (s *memoryDigestStore) OfferRecord(number uint32, record []byte) bool {
 	return s.SaveRecord(context.Background(), number, record) == nil
 }
 
-func (f *fixture) runPass(ctx context.Context, name string) error {
-	opened, err := f.openTitle(name)
+func (f *fixture) runPass(ctx context.Context) error {
+	opened, err := f.openTitle("film.playhead")
 	require.NoError(f, err)
 	_, pass := sequential.Start(ctx)
 	defer pass.Close()
@@ -96,7 +96,7 @@ func testPassOverDamage(t *testing.T, f *fixture) {
 	f.writeGCMTitle(plaintext, passChunkBytes)
 	store := &memoryDigestStore{}
 	ctx := sealed.WithDigestStore(t.Context(), store)
-	err := f.runPass(ctx, "film.playhead") // Stored digests must not replace the next pass's own.
+	err := f.runPass(ctx) // Stored digests must not replace the next pass's own.
 	require.NoError(t, err)
 	require.NoError(t, f.writer.Store.Delete(t.Context(), "film/1"))
 	f.writeObject("film/3", flipBit(f.readObject("film/3"), passChunkBytes-5))
@@ -123,7 +123,7 @@ func testPassOverDamage(t *testing.T, f *fixture) {
 	require.ErrorContains(t, damage[1].Err, "is damaged")
 
 	store.saveErr = errors.New("the store is full")
-	err = f.runPass(ctx, "film.playhead")
+	err = f.runPass(ctx)
 	require.ErrorIs(t, err, store.saveErr)
 }
 
@@ -163,7 +163,7 @@ func testStoredDigests(t *testing.T, f *fixture) {
 	}
 	played, indexed := &memoryDigestStore{}, &memoryDigestStore{}
 	require.Equal(t, passChunkBytes, countReadBytes(played))
-	err := f.runPass(sealed.WithDigestStore(t.Context(), indexed), "film.playhead")
+	err := f.runPass(sealed.WithDigestStore(t.Context(), indexed))
 	require.NoError(t, err)
 	original := f.readObject("film/1")
 	for _, store := range []*memoryDigestStore{played, indexed} {

@@ -71,7 +71,8 @@ func (s *s3Store) Replace(ctx context.Context, replaced Object, content io.Reade
 	for part.Len() > 0 {
 		checksum := md5.Sum(part.Bytes())
 		uploaded, err := client.PutObjectPart(ctx, s.bucket, key, uploadID, len(parts)+1,
-			bytes.NewReader(part.Bytes()), int64(part.Len()), minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(checksum[:])})
+			bytes.NewReader(part.Bytes()), int64(part.Len()),
+			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(checksum[:])})
 		if err != nil {
 			return fmt.Errorf("upload %q: %w", replaced.Name, err)
 		}

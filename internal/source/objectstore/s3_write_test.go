@@ -70,5 +70,6 @@ func TestEveryUploadedBodyHasItsChecksum(t *testing.T) {
 	}
 	require.NoError(t, store.Replace(t.Context(), replaced, bytes.NewBufferString("video")))
 	require.NoError(t, store.Replace(t.Context(), replaced, bytes.NewReader(append(make([]byte, uploadPartBytes), "video"...))))
-	require.Equal(t, []string{checksumOfVideo, checksumOfVideo, checksumOfVideo, "WPBt1YjY/7O+tGraYwlDaw==", checksumOfVideo}, checksums)
+	require.Equal(t,
+		[]string{checksumOfVideo, checksumOfVideo, checksumOfVideo, "WPBt1YjY/7O+tGraYwlDaw==", checksumOfVideo}, checksums)
 }
