@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/dimora/playhead/internal/bench/policy"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/simulator"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/worker"
 )
 
@@ -51,7 +53,11 @@ func newSimulateCommand() *cobra.Command {
 		"time by which the requests of every second viewer overtake its demand")
 	flags.Float64Var(&config.StoreBytesPerSecond, "store-bytes-per-second", 0,
 		"rate of publishes that the store takes (default: no limit)")
+	overrides := flags.String("tuning", "{}", "YAML with lowercase fields of the scheduler's Tuning, such as 'minwaittarget: 500ms'")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if selected.Tuning, err = parseTuning(*overrides); err != nil {
+			return fmt.Errorf("--tuning: %w", err)
+		}
 		config.Player, config.IsExcluded, config.Download = viewers.Player, viewers.isExcluded, download.Download
 		if config.NewPolicy, err = selected.GetConstructor(); err != nil {
 			return err
@@ -86,6 +92,15 @@ func newSimulateCommand() *cobra.Command {
 		return writeReport(command, *reportPath, report.Build(config.Trace, measured))
 	}
 	return command
+}
+
+func parseTuning(overrides string) (*tuning.Tuning, error) {
+	parsed, decoder := tuning.NewDefault(), yaml.NewDecoder(strings.NewReader(overrides))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(parsed); err != nil {
+		return nil, err
+	}
+	return parsed, parsed.Validate()
 }
 
 func validateSimulation(config simulator.Config, selected policy.Config) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/internal/bench/policy/deadline"
 	"github.com/dimora/playhead/internal/bench/simulator"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 )
 
 // Names of the policies that run the production code.
@@ -56,6 +57,8 @@ type Config struct {
 	SchedulerCount int
 	// LookAhead replaces the shipped look-ahead of a baseline, unless it is zero.
 	LookAhead time.Duration
+	// Tuning is deadline.Config.Tuning.
+	Tuning *tuning.Tuning
 	// OnCharged is deadline.Config.OnCharged.
 	OnCharged func(slots float64, waitingCount int64)
 }
@@ -66,7 +69,9 @@ func (c Config) IsProduction() bool { return c.Name == Deadline || c.Name == Mus
 // GetConstructor returns the value of simulator.Config.NewPolicy.
 func (c Config) GetConstructor() (func(*simulator.Simulation) simulator.Policy, error) {
 	if c.IsProduction() {
-		config := deadline.Config{SchedulerCount: c.SchedulerCount, IsMustOnly: c.Name == MustOnly, OnCharged: c.OnCharged}
+		config := deadline.Config{
+			SchedulerCount: c.SchedulerCount, IsMustOnly: c.Name == MustOnly, Tuning: c.Tuning, OnCharged: c.OnCharged,
+		}
 		return func(simulation *simulator.Simulation) simulator.Policy { return deadline.New(simulation, config) }, nil
 	}
 	offset := slices.IndexFunc(Baselines, func(candidate Baseline) bool { return candidate.Name == c.Name })

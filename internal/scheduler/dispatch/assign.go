@@ -9,9 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// preemptionDelay is the longest wait of must work for a free slot before it makes other work late.
-const preemptionDelay = 150 * time.Millisecond
-
 // pushClaims hands out work, most urgent first, while a slot is free or can be preempted.
 func (q *workQueue) pushClaims() {
 	q.pushInputBoundClaims()
@@ -28,8 +25,8 @@ func (q *workQueue) pushClaims() {
 			q.pool.recordPush(target, claim.BackgroundSlack)
 		// While index passes hold all slots, no worker requests the share.
 		case head == nil && victimSlack > claim.MaxForegroundSlack && target.countLeases((*lease).isPass) > 0 &&
-			q.isShareDue() && q.claimBackground(target, shareClaimSlack):
-			q.pool.recordPush(target, shareClaimSlack)
+			q.isShareDue() && q.claimBackground(target, q.tuning.ShareClaimSlack):
+			q.pool.recordPush(target, q.tuning.ShareClaimSlack)
 		default:
 			return
 		}
@@ -45,7 +42,7 @@ func (q *workQueue) pushCursor(target *worker, head *cursor, slack time.Duration
 	target = q.pool.selectCursorTarget(target, head)
 	planned := q.planner.planClaim(target, head, q.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
-	isPremature := target.slots.GetMaxSlack() < planned.Cost && q.now-head.entersAt < min(preemptionDelay, planned.Cost/2)
+	isPremature := target.slots.GetMaxSlack() < planned.Cost && q.now-head.entersAt < min(q.tuning.PreemptionDelay, planned.Cost/2)
 	if isPremature && !hasLongPreroll && !planned.IsInputBound || q.leases.pushClaim(target, head, planned) == nil {
 		return false
 	}
@@ -84,7 +81,7 @@ func (q *workQueue) answerRequests(requester *worker, count int) {
 		head, slack := q.findHead()
 		switch {
 		case q.leases.claimRetry(requester):
-		case slack > shareQueueSlack && q.isShareDue() && q.claimBackground(requester, shareClaimSlack):
+		case slack > -q.tuning.ShareQueueDelay && q.isShareDue() && q.claimBackground(requester, q.tuning.ShareClaimSlack):
 		case (head == nil || head.viewer.findTier(head.index) != demand.Must) && q.claimJobShare(requester):
 		case head != nil && q.pool.selectCursorTarget(requester, head) != requester && q.pushCursor(requester, head, slack):
 		case head != nil:
@@ -102,7 +99,7 @@ func (q *workQueue) computeQueueSlack() time.Duration {
 	_, slack := q.findHead()
 	switch {
 	case q.isShareDue():
-		return min(slack, shareQueueSlack)
+		return min(slack, -q.tuning.ShareQueueDelay)
 	case q.isJobShareDue():
 		return min(slack, 0)
 	case q.canClaimBackground() || q.canClaimJob():

@@ -11,21 +11,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// backgroundShare is the part of the slot time that is reserved for background work. It
-	// exceeds the guaranteed 2% because a claim is charged in full even if it is cancelled.
-	backgroundShare = 0.022
-	// shareQueueSlack ranks the share against other work: it yields only to must work that is about to be late.
-	shareQueueSlack = -1800 * time.Millisecond
-	// shareClaimSlack is the slack of a claim under the share: must work preempts it, and look-ahead work does not.
-	shareClaimSlack = 2 * time.Second
-	// maxCarryOver bounds the time for which an unused share or byte budget accumulates.
-	maxCarryOver = 10 * time.Second
-	// maxUnrefusedWait is the wait of any title after which only those near their turn are accepted.
-	maxUnrefusedWait = 30 * time.Second
-	// acceptedBuckets is the horizon of that choice, in buckets of recent claims.
-	acceptedBuckets = 15
-)
+// acceptedBuckets is the horizon of that choice, in buckets of recent claims.
+const acceptedBuckets = 15
 
 // backgroundState schedules background windows. Titles take turns, one claim each,
 // so a title's progress does not depend on its popularity. The turns follow the
@@ -61,10 +48,10 @@ func (b *backgroundState) scheduleTurn(waiting *title, now time.Duration) {
 	b.rotation.Set(&waiting.rotationNode, b.position+1+time.Duration(uint32(waiting.TitleHash)-uint32(b.position+1)))
 }
 
-// updateWaitingTitles accepts as many titles as have had a turn recently, or all if none has waited long.
-func (b *backgroundState) updateWaitingTitles(now time.Duration, recentClaimCount int) {
+// updateWaitingTitles accepts as many titles as have had a turn recently, or all if none has waited since before refusalStart.
+func (b *backgroundState) updateWaitingTitles(refusalStart time.Duration, recentClaimCount int) {
 	b.waitingTitles = demand.TitleHashRange{}
-	hasWaitedLong := func(node *timeheap.Node[*title]) bool { return now-node.Value.waitingSince > maxUnrefusedWait }
+	hasWaitedLong := func(node *timeheap.Node[*title]) bool { return node.Value.waitingSince < refusalStart }
 	if len(b.rotation) <= recentClaimCount || !slices.ContainsFunc(b.rotation, hasWaitedLong) {
 		return
 	}
@@ -80,11 +67,11 @@ func (b *backgroundState) updateWaitingTitles(now time.Duration, recentClaimCoun
 func (q *workQueue) accrueBackgroundBudgets() {
 	q.accrueJobShare()
 	state := &q.background
-	slotShare := backgroundShare * float64(q.slotCount) / float64(state.schedulerCount)
+	slotShare := q.tuning.BackgroundShare * float64(q.slotCount) / float64(state.schedulerCount)
 	state.timeCredit = min(state.timeCredit+time.Duration(slotShare*float64(claim.TickInterval)),
-		time.Duration(slotShare*float64(maxCarryOver)))
+		time.Duration(slotShare*float64(q.tuning.MaxCarryOver)))
 	byteRate := float64(q.config.BackgroundBytesPerSecond) / float64(state.schedulerCount)
-	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*maxCarryOver.Seconds())
+	state.byteCredit = min(state.byteCredit+byteRate*claim.TickInterval.Seconds(), byteRate*q.tuning.MaxCarryOver.Seconds())
 }
 
 func (q *workQueue) canClaimBackground() bool {

@@ -30,6 +30,6 @@ func (p *claimPlanner) computeBurstExcess(waiting *cursor, cost time.Duration) t
 	}
 	// A title's first samples can all be cheap segments.
 	titleFactor := min(waiting.track.title.getCostFactor(waiting.track.id).EstimateFactor(titlePriorWeight), 1)
-	lateness := p.now + time.Duration(maxStragglerRatio*float64(cost)/titleFactor) - waiting.entersAt - demand.MustDeadline
+	lateness := p.now + time.Duration(p.tuning.MaxStragglerRatio*float64(cost)/titleFactor) - waiting.entersAt - demand.MustDeadline
 	return max(min(lateness, cost-time.Duration(p.costs.getUnitCost())), 0)
 }

@@ -10,16 +10,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// chargeHorizon is the playback time over which the work that a session adds is averaged.
-	chargeHorizon = 30 * time.Second
-	// Until settledSegmentCount segments of a track are published, it may cost reserveRatio times its estimate.
-	settledSegmentCount, reserveRatio = 5, 1.4
-	// A segment after a seek counts seekWeight of its work, as look-ahead yields to it, and the pre-roll of seekPartCount parts.
-	seekWeight, seekPartCount = 0.25, 3
-	// readyHorizon is the ready media time ahead from which a viewer needs no encode.
-	readyHorizon = 10 * time.Minute
-)
+// chargeHorizon is the playback time over which the work that a session adds is averaged.
+const chargeHorizon = 30 * time.Second
 
 // frontier is the segment before index end of a track.
 type frontier struct {
@@ -69,7 +61,7 @@ func (t *sessionTable) updateCharge(charged *session) {
 			if queued.track.id.Kind() == segment.KindVideo {
 				charge.NeedsAdmission = true
 				charge.HasPreroll = charge.HasPreroll || member.hasPreroll(segment.ToIndex(member.Position))
-				charge.Credit = max(charge.Credit, computeViewerCredit(queued.track.pending[segment.ToIndex(member.Position)]))
+				charge.Credit = max(charge.Credit, t.computeViewerCredit(queued.track.pending[segment.ToIndex(member.Position)]))
 			}
 			// The initial estimate can be 40 times too high, which must not start an overload on a new cluster.
 			if member.Rate > 0 && (t.isCalibrated() || t.ledger.HasLoadedPeers()) {
@@ -93,8 +85,8 @@ func (t *sessionTable) estimatePossibleLoad(queued *cursor, load ledger.Load) le
 	}
 	load = load.Scale(queued.viewer.getResumptionFactor(t.now))
 	// Cheap encodes end first, so the estimates are too low during a burst of arrivals.
-	if queued.track.publishedCount < settledSegmentCount {
-		load[ledger.Workers] *= reserveRatio
+	if queued.track.publishedCount < t.tuning.SettledSegmentCount {
+		load[ledger.Workers] *= t.tuning.ReserveRatio
 	}
 	return load
 }
@@ -163,7 +155,7 @@ func (v *viewer) findUncharged(demanded *track, start uint32) uint32 {
 func (v *viewer) getTitleEnd() uint32 { return cmp.Or(v.SegmentCount, math.MaxUint32) }
 
 func (v *viewer) needsEncodeNear(demanded *track, index uint32) bool {
-	return demanded.ready.FindMissing(index) < min(index+segment.CountSegments(readyHorizon), v.getTitleEnd())
+	return demanded.ready.FindMissing(index) < min(index+segment.CountSegments(v.tuning.ReadyHorizon), v.getTitleEnd())
 }
 
 // countMustWork records the segments that enter a must window for the first time.
@@ -186,7 +178,7 @@ func (t *sessionTable) countMustWork(current *viewer) {
 				!demanded.ready.Contains(index) {
 				startWork := ledger.Load{ledger.Workers: (t.costs.estimateCost(current, demanded, step{index: index}, nil) -
 					t.costs.estimateContinuation(current, demanded, index, nil)).Seconds()}
-				work, seekWork = work.Add(startWork), work.Scale(seekWeight).Add(startWork.Scale(seekPartCount))
+				work, seekWork = work.Add(startWork), work.Scale(t.tuning.SeekWeight).Add(startWork.Scale(t.tuning.SeekPartCount))
 			}
 			t.ledger.RecordMustWork(work, seekWork)
 		}
@@ -196,7 +188,7 @@ func (t *sessionTable) countMustWork(current *viewer) {
 // countFittingRenditions returns demand.Backpressure.FittingRenditionCount.
 func (t *sessionTable) countFittingRenditions() (count int) {
 	freeWork := t.ledger.ComputeFreeCapacity()[ledger.Workers] * float64(segment.Duration) / t.costs.getUnitCost()
-	for count < len(renditionWork) && reserveRatio*renditionWork[count] <= freeWork {
+	for count < len(renditionWork) && t.tuning.ReserveRatio*renditionWork[count] <= freeWork {
 		count++
 	}
 	return count

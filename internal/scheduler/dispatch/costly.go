@@ -8,10 +8,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// A segment is costly if even its shortest last part, which is mostly pre-roll, takes longer than
-// costlyPartCost on one core. Only threads shorten that. The rest of the deadline allows for their overhead.
-const costlyPartCost = 2 * time.Second
-
 func (p *claimPlanner) estimateShortestSplit(owner *viewer, estimated *track, index uint32, holder *worker) time.Duration {
 	if estimated.id.Kind() != segment.KindVideo {
 		return 0
@@ -22,7 +18,7 @@ func (p *claimPlanner) estimateShortestSplit(owner *viewer, estimated *track, in
 
 func (p *claimPlanner) isCostly(first *cursor) bool {
 	return first.viewer.findTier(first.index) == demand.Must &&
-		p.estimateShortestSplit(first.viewer, first.track, first.index, nil) > costlyPartCost
+		p.estimateShortestSplit(first.viewer, first.track, first.index, nil) > p.tuning.CostlyPartCost
 }
 
 // countThreads returns the number of cores that a must encode would get.
@@ -46,7 +42,7 @@ func (p *claimPlanner) adviseWorkerSize(owner *viewer, advised *track, index uin
 	if shortest <= demand.MustDeadline {
 		return ""
 	}
-	coreCount := p.costs.estimateCost(owner, advised, step{index: index}, nil)/costlyPartCost + 1
+	coreCount := p.costs.estimateCost(owner, advised, step{index: index}, nil)/p.tuning.CostlyPartCost + 1
 	return fmt.Sprintf("decoding from the previous keyframe takes about %.1f s on the best worker, however the segment is split: "+
 		"add workers with at least %d cores", shortest.Seconds(), coreCount)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -35,6 +36,8 @@ type Config struct {
 	FirstClaimID claim.ID
 	// BackgroundBytesPerSecond bounds the background output of all schedulers together. Zero is no bound.
 	BackgroundBytesPerSecond int64
+	// Tuning must be valid. Nil selects the defaults.
+	Tuning *tuning.Tuning
 }
 
 // Effects receives a Dispatcher's decisions. Its methods must not call the Dispatcher.
@@ -54,6 +57,7 @@ type Effects interface {
 // environment is what all parts of a Dispatcher share.
 type environment struct {
 	config  Config
+	tuning  *tuning.Tuning
 	effects Effects
 	now     time.Duration
 	// storeOverloadedUntil outlasts the store's refusal of soon work, while the queued publishes complete.
@@ -101,13 +105,15 @@ type Dispatcher struct {
 
 // New returns a dispatcher without demand or workers.
 func New(config Config, effects Effects) *Dispatcher {
-	shared := &environment{config: config, effects: effects, costs: newCostModel(), ledger: ledger.New(uint64(config.FirstClaimID))}
+	tuned := cmp.Or(config.Tuning, tuning.NewDefault())
+	shared := &environment{config: config, tuning: tuned, effects: effects, costs: newCostModel()}
+	shared.ledger = ledger.New(uint64(config.FirstClaimID), tuned)
 	d := &Dispatcher{environment: shared, viewers: map[GatewayID]map[demand.ID]*viewer{}}
 	d.sessions = &sessionTable{environment: shared, byID: map[demand.ID]*session{}, requesters: map[uint64]*requesterSet{}}
 	d.titles = &titleTable{environment: shared, byVersion: map[segment.TitleVersion]*title{}}
 	d.pool = &workerPool{environment: shared, workers: map[WorkerID]*worker{}}
-	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: minWaitTarget, spareRatio: 1}
-	d.planner.queueSlack.Mean = float64(spareSlack)
+	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: tuned.MinWaitTarget, spareRatio: 1}
+	d.planner.queueSlack.Mean = float64(-tuned.UsualLag)
 	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner,
 		nextClaimID: config.FirstClaimID}
 	d.queue = &workQueue{
@@ -124,7 +130,7 @@ func (d *Dispatcher) SetDemand(now time.Duration, gateway GatewayID, id demand.I
 	d.ensureGateway(gateway)
 	current := d.viewers[gateway][id]
 	if current == nil {
-		current = newViewer(gateway)
+		current = newViewer(gateway, d.tuning)
 		d.viewers[gateway][id] = current
 	}
 	d.sessions.updateSession(current, stated)
@@ -199,9 +205,6 @@ func (d *Dispatcher) BuildBalance() ledger.Balance {
 // GetSums returns the charges of the scheduler's sessions.
 func (d *Dispatcher) GetSums() ledger.Sums { return d.ledger.GetSums() }
 
-// storeUtilization is the share of the store's rate that counts as capacity. Unlike a slot, a publish cannot be preempted.
-const storeUtilization = 0.9
-
 // SetStoreCapacity must be called before each Tick, unless the store has no limit.
 func (d *Dispatcher) SetStoreCapacity(capacity model.PublishCapacity) {
 	if d.storeRate.AddSample(capacity.BytesPerSecond, float64(time.Second/claim.TickInterval)); capacity.BytesPerSecond == 0 {
@@ -219,7 +222,7 @@ func (e *environment) canPublishFarWork() bool {
 }
 
 func (d *Dispatcher) getStoreRate() float64 {
-	return cmp.Or(storeUtilization*d.storeRate.Mean, math.Inf(1))
+	return cmp.Or(d.tuning.StoreUtilization*d.storeRate.Mean, math.Inf(1))
 }
 
 // SetStoreBackpressure sets the tiers that the store refuses.
@@ -257,7 +260,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	if d.statistics.rotateBuckets(now) {
 		d.broadcastOrphanedAdmissions()
 		d.withdrawEndedPasses()
-		d.queue.background.updateWaitingTitles(now, d.statistics.countBackgroundClaims(acceptedBuckets))
+		d.queue.background.updateWaitingTitles(now-d.tuning.MaxUnrefusedWait, d.statistics.countBackgroundClaims(acceptedBuckets))
 	}
 }
 

@@ -1,25 +1,10 @@
 package dispatch
 
-import (
-	"slices"
-	"time"
-
-	"github.com/dimora/playhead/internal/claim"
-)
-
-const (
-	// urgentLeaseTicks is the silence after which a worker loses its urgent claims and receives no new ones.
-	urgentLeaseTicks = int(400 * time.Millisecond / claim.TickInterval)
-	// idleTimeoutTicks is the same for a worker without claims, which sends heartbeats less often.
-	idleTimeoutTicks = int(650 * time.Millisecond / claim.TickInterval)
-	// leaseTicks is the silence after which a worker loses all claims.
-	leaseTicks = int(1200 * time.Millisecond / claim.TickInterval)
-	// urgentSlack is the slack of a replacement encode below which a claim is urgent.
-	urgentSlack = time.Second
-)
+import "slices"
 
 func (w *worker) isSilent() bool {
-	return w.silentTicks > idleTimeoutTicks || w.silentTicks-w.idleSilentTicks > urgentLeaseTicks && len(w.leases) > 0
+	return w.silentTicks > w.tuning.IdleTimeoutTicks ||
+		w.silentTicks-w.idleSilentTicks > w.tuning.UrgentLeaseTicks && len(w.leases) > 0
 }
 
 // expireLeases requeues the claims of a silent worker. If the worker resumes, it
@@ -28,7 +13,7 @@ func (t *leaseTable) expireLeases(silent *worker) {
 	silent.slots = nil
 	t.pool.rankWorker(silent)
 	for _, held := range slices.Backward(silent.leases) {
-		if silent.silentTicks > leaseTicks || t.isUrgent(held) {
+		if silent.silentTicks > t.tuning.LeaseTicks || t.isUrgent(held) {
 			held.markInterrupted()
 			t.revokeLease(held, held.nextIndex+1)
 			t.statistics.ExpiredLeaseCount++
@@ -37,5 +22,5 @@ func (t *leaseTable) expireLeases(silent *worker) {
 }
 
 func (t *leaseTable) isUrgent(held *lease) bool {
-	return held.hasUrgentPublish || held.dueAt-held.Cost-t.now < urgentSlack
+	return held.hasUrgentPublish || held.dueAt-held.Cost-t.now < t.tuning.UrgentSlack
 }

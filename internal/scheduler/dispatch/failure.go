@@ -6,28 +6,16 @@ import (
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/segment"
-)
-
-const (
-	// maxAttempts is the number of failures after which a transient error reaches viewers.
-	maxAttempts = 3
-	// attemptDelay precedes the last attempt. The second one follows the first at once.
-	attemptDelay = 250 * time.Millisecond
-	// A segment whose failure is final is tried once more after mustRetryDelay if it is in a must
-	// window, or in a soon window with a transient error, and after farRetryDelay otherwise.
-	mustRetryDelay = 5 * time.Second
-	farRetryDelay  = 5 * time.Minute
-	// Consecutive failures suspend a track's look-ahead work for minTrackBackoff, doubled up to maxBackoffDoublings times.
-	minTrackBackoff     = 50 * time.Millisecond
-	maxBackoffDoublings = 10
 )
 
 // failure records the failed attempts at one segment.
 type failure struct {
+	tuning *tuning.Tuning
 	// incompleteProbers holds the workers whose probe has lacked a chunk. A later success proves no fault of theirs.
 	incompleteProbers []*worker
-	// confirmationDeadline is confirmationTimeout after the last of them was added.
+	// confirmationDeadline is ConfirmationTimeout after the last of them was added.
 	confirmationDeadline time.Duration
 
 	err          error
@@ -51,13 +39,13 @@ func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 	case f == nil:
 		return minTime
 	case f.awaitsOtherWorker:
-		return f.failedAt + otherWorkerTimeout
+		return f.failedAt + f.tuning.OtherWorkerTimeout
 	case !f.isFinal:
-		return f.failedAt + time.Duration(f.attemptCount-1)*attemptDelay
+		return f.failedAt + time.Duration(f.attemptCount-1)*f.tuning.AttemptDelay
 	case tier == demand.Must, (tier == demand.Soon || f.hasJob) && !problem.GetCode(f.err).IsPermanent():
-		return f.failedAt + mustRetryDelay
+		return f.failedAt + f.tuning.MustRetryDelay
 	default:
-		return f.failedAt + farRetryDelay
+		return f.failedAt + f.tuning.FarRetryDelay
 	}
 }
 
@@ -67,17 +55,17 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		return
 	}
 	t.statistics.FailureCount++
-	backoff := minTrackBackoff << min(failedTrack.failureCount, maxBackoffDoublings)
+	backoff := t.tuning.MinTrackBackoff << min(failedTrack.failureCount, t.tuning.MaxBackoffDoublings)
 	failedTrack.resumesAt[demand.Background] = t.now + backoff
 	if problem.GetCode(err) == problem.SourceUnavailable {
-		held.holder.sourceFailureExpiresAt = t.now + faultRetention
-		backoff = min(backoff, mustRetryDelay) // Such an attempt wastes no encode.
+		held.holder.sourceFailureExpiresAt = t.now + t.tuning.FaultRetention
+		backoff = min(backoff, t.tuning.MustRetryDelay) // Such an attempt wastes no encode.
 	}
 	failedTrack.resumesAt[demand.Soon] = t.now + backoff
 	failedTrack.failureCount++
 	pending := failedTrack.ensurePending(index)
 	if pending.failure == nil {
-		pending.failure = &failure{}
+		pending.failure = &failure{tuning: t.tuning}
 	}
 	failed := pending.failure
 	failed.err, failed.failedAt = err, t.now
@@ -86,7 +74,7 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	// A run reads ahead, so its error can belong to a later segment. The retry is a single segment.
 	isPermanent := problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
 	failed.awaitsOtherWorker = t.addRetry(held, index, isPermanent)
-	failed.isFinal = !failed.awaitsOtherWorker && (failed.attemptCount >= maxAttempts || isPermanent)
+	failed.isFinal = !failed.awaitsOtherWorker && (failed.attemptCount >= t.tuning.MaxAttempts || isPermanent)
 	if !failed.isFinal {
 		return
 	}

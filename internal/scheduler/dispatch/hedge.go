@@ -2,21 +2,13 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// An encode is overdue after overdueCostRatio times its estimate plus overdueMargin, and a publish after overdueMargin.
-	overdueCostRatio = 1.5
-	overdueMargin    = 400 * time.Millisecond
-	// checkedLeasesPerSlot bounds the work of a tick while a slow store makes leases accumulate.
-	checkedLeasesPerSlot = 4
-	// slotsPerHedge bounds concurrent hedges, which would double the load when the store or the source is slow for all.
-	slotsPerHedge = 20
-)
+// checkedLeasesPerSlot bounds the work of a tick while a slow store makes leases accumulate.
+const checkedLeasesPerSlot = 4
 
 // checkWorkers expires the leases of silent workers and hedges the overdue claims of the others.
 func (t *leaseTable) checkWorkers() {
@@ -76,7 +68,7 @@ func (t *leaseTable) handleOverdueLease(held *lease) {
 
 // recordStalledHedge revokes hedge if its holder reports a stalled read, and a new hedge would go to a better worker.
 func (t *leaseTable) recordStalledHedge(hedge *lease) {
-	hedge.track.title.stalledUntil = t.now + faultRetention
+	hedge.track.title.stalledUntil = t.now + t.tuning.FaultRetention
 	pending := hedge.track.pending[hedge.Segments.Start]
 	if (hedge.isStalled || hedge.holder.sourceStall != "") && t.pool.selectReadingTarget(hedge.holder, pending) != hedge.holder {
 		t.revokeLease(hedge, 0)
@@ -91,7 +83,7 @@ func (t *leaseTable) hasHedgeBudget(hedged *title) bool {
 			count++
 		}
 	}
-	return count <= t.slotCount/slotsPerHedge
+	return count <= t.slotCount/t.tuning.SlotsPerHedge
 }
 
 // isOverdue reports whether the first missing segment of held is in a must window, and has overrun its estimate.
@@ -105,14 +97,14 @@ func (t *leaseTable) isOverdue(held *lease) bool {
 	switch {
 	case index < held.nextIndex:
 		// A saturated store would serve a hedge no sooner, unless the first publish is deferrable.
-		return elapsed > overdueMargin && (!t.ledger.IsStoreSaturated() || held.Tier == demand.Background)
+		return elapsed > t.tuning.OverdueMargin && (!t.ledger.IsStoreSaturated() || held.Tier == demand.Background)
 	case held.isStalled && elapsed > 2*t.costs.getReadTime(held.Track, false):
 		return true
 	case !held.track.hasCostSample():
 		// An expensive source is likelier than a slow worker, but a stalled one must not cost the deadline.
-		return elapsed > max(2*cost+overdueMargin, demand.MustDeadline/2)
+		return elapsed > max(2*cost+t.tuning.OverdueMargin, demand.MustDeadline/2)
 	default:
-		return float64(elapsed-overdueMargin) > overdueCostRatio*float64(cost)
+		return float64(elapsed-t.tuning.OverdueMargin) > t.tuning.OverdueCostRatio*float64(cost)
 	}
 }
 
@@ -154,7 +146,7 @@ func (t *leaseTable) addHedge(added *lease) {
 }
 
 // selectHedgeTarget returns the worker for a hedge of held, or nil. The only worker whose probe was incomplete
-// would fail again until confirmationTimeout.
+// would fail again until ConfirmationTimeout.
 func (t *leaseTable) selectHedgeTarget(held *lease, pending *pendingSegment) *worker {
 	target := t.pool.findTargetExcept(held.holder)
 	if target == nil {

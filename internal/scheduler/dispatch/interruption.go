@@ -6,14 +6,6 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
-// The second encode of a segment whose worker was lost has only the rest of the deadline.
-// Such segments are few, so they are split as far as that requires, even in a small or busy cluster.
-const (
-	maxInterruptedPartCount = 4
-	// latenessWeight is the CPU time that it is worth to avoid a unit of lateness.
-	latenessWeight = 10
-)
-
 // markInterrupted marks the first missing segment of a lease whose holder is lost.
 func (l *lease) markInterrupted() {
 	if pending := l.track.pending[l.track.ready.FindMissing(l.Segments.Start)]; pending != nil {
@@ -32,6 +24,6 @@ func (p *claimPlanner) computeInterruptionPenalty(waiting *cursor, cost time.Dur
 	if !p.isInterrupted(waiting) {
 		return 0
 	}
-	lateness := p.now + time.Duration(maxStragglerRatio*float64(cost)) - waiting.entersAt - demand.MustDeadline
-	return latenessWeight * float64(max(lateness, 0))
+	lateness := p.now + time.Duration(p.tuning.MaxStragglerRatio*float64(cost)) - waiting.entersAt - demand.MustDeadline
+	return p.tuning.LatenessWeight * float64(max(lateness, 0))
 }

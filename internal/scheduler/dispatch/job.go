@@ -64,7 +64,7 @@ func (q *workQueue) claimJob(holder *worker, slack time.Duration) *lease {
 	return nil
 }
 
-// jobShare is a second backgroundShare, because the look-ahead of seeking viewers leaves no slot idle from about half
+// jobShare is a second BackgroundShare, because the look-ahead of seeking viewers leaves no slot idle from about half
 // the capacity on. Its claims are charged while they run, since the time of a pass is unknown.
 type jobShare struct {
 	credit time.Duration
@@ -72,14 +72,14 @@ type jobShare struct {
 }
 
 func (q *workQueue) computeJobSlots() float64 {
-	return backgroundShare * float64(q.slotCount) / float64(q.ledger.CountSchedulers())
+	return q.tuning.BackgroundShare * float64(q.slotCount) / float64(q.ledger.CountSchedulers())
 }
 
 func (q *workQueue) accrueJobShare() {
 	share := &q.jobShare
 	share.leases = slices.DeleteFunc(share.leases, (*lease).hasEnded)
 	share.credit += time.Duration((q.computeJobSlots() - float64(len(share.leases))) * float64(claim.TickInterval))
-	share.credit = min(share.credit, time.Duration(q.computeJobSlots()*float64(maxCarryOver)))
+	share.credit = min(share.credit, time.Duration(q.computeJobSlots()*float64(q.tuning.MaxCarryOver)))
 }
 
 func (l *lease) hasEnded() bool { return !l.isEncoding() || !slices.Contains(l.holder.leases, l) }
@@ -97,7 +97,7 @@ func (q *workQueue) claimJobShare(holder *worker) bool {
 	if !q.isJobShareDue() {
 		return false
 	}
-	granted := q.claimJob(holder, shareClaimSlack)
+	granted := q.claimJob(holder, q.tuning.ShareClaimSlack)
 	if granted != nil {
 		q.jobShare.leases = append(q.jobShare.leases, granted)
 	}

@@ -9,9 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// minPromotion is the smallest change of a deadline that is worth a message.
-const minPromotion = 250 * time.Millisecond
-
 // leaseTable sends claims and follows them to their end. Each lease is listed by its worker, its owner and its segments.
 type leaseTable struct {
 	*environment
@@ -186,7 +183,7 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 	case claim.Published:
 		t.markReady(held.track, index)
 	case claim.Released:
-		if held.Tier == demand.Must && !held.isPass() && t.now-held.progressedAt > 2*overdueMargin {
+		if held.Tier == demand.Must && !held.isPass() && t.now-held.progressedAt > 2*t.tuning.OverdueMargin {
 			held.markOverdue() // A worker defers the claims of a title whose reads have stalled.
 		}
 		t.shortenLease(held, index)
@@ -246,7 +243,7 @@ func (t *leaseTable) selectCostSample(held *lease, outcome claim.Outcome) bool {
 func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 	entersAt := urgent.computeEntry(index)
 	if index < held.nextIndex {
-		held.hasUrgentPublish = held.hasUrgentPublish || entersAt-held.Cost-t.now < urgentSlack
+		held.hasUrgentPublish = held.hasUrgentPublish || entersAt-held.Cost-t.now < t.tuning.UrgentSlack
 		return
 	}
 	dueAt := entersAt
@@ -260,7 +257,7 @@ func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 	if held.owner == nil {
 		held.setOwner(urgent.viewer)
 	}
-	if dueAt < held.dueAt-minPromotion && held.dueAt > t.now {
+	if dueAt < held.dueAt-t.tuning.MinPromotion && held.dueAt > t.now {
 		held.dueAt = dueAt
 		assignment := t.pool.editAssignment(held.holder)
 		assignment.Promotions = append(assignment.Promotions, claim.Promotion{ID: held.ID, DueIn: dueAt - t.now})
@@ -292,7 +289,7 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 		return false
 	}
 	planned := t.planner.planPartition(&needed, nil, 1)
-	return planned.count > 1 && planned.longestCost+overdueMargin < remaining
+	return planned.count > 1 && planned.longestCost+t.tuning.OverdueMargin < remaining
 }
 
 // cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.

@@ -30,34 +30,6 @@ const (
 	classCount
 )
 
-// slackFloors holds the slack below which work of each class becomes more urgent only slowly.
-var slackFloors = [classCount]time.Duration{
-	classBulk:      2 * time.Second,
-	classSeeking:   -2900 * time.Millisecond,
-	classPlaying:   minTime,
-	classLookAhead: 0,
-}
-
-const (
-	// ageingDivisor slows the loss of slack below a floor. The loss keeps waiting
-	// viewers in order across schedulers, and ends every wait.
-	ageingDivisor = 64
-	// viewerCredit is the waiting time that each further viewer of a segment is worth.
-	viewerCredit    = 4 * time.Second
-	maxViewerCredit = time.Minute
-
-	// Probes wait while remuxes, scans and probes use maxRemuxLoad of the slots, or maxOverloadRemuxLoad once they queue.
-	// A burst of plays ends, but a lasting load above the second delays seeks: see journal/scans-and-index-claims.md.
-	maxRemuxLoad, maxOverloadRemuxLoad = 0.85, 0.7
-	// probeLoad is the share of a slot that a play uses while it starts.
-	probeLoad = 0.15
-	// overloadWait is the queueing time of a must segment that indicates overload.
-	overloadWait = 2 * time.Second
-	// overloadHold is the time for which that state lasts after its cause.
-	overloadHold   = time.Second
-	busyRetryAfter = 5 * time.Second
-)
-
 func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	switch owner := current.viewer; {
 	case current.track.id == segment.TrackManifest && owner.Session.Stage != demand.Playing && q.isRemuxBound():
@@ -77,28 +49,29 @@ func (q *workQueue) classifyCursor(current *cursor) queueClass {
 // isRemuxBound reports whether new probes wait. A backlog would restart all at once, so those in progress count too.
 func (q *workQueue) isRemuxBound() bool {
 	if q.hasProbeBacklog && q.remuxSlots > 0 {
-		return q.remuxSlots+probeLoad*float64(q.probeCount) > maxOverloadRemuxLoad*float64(q.slotCount)
+		return q.remuxSlots+q.tuning.ProbeLoad*float64(q.probeCount) > q.tuning.MaxOverloadRemuxLoad*float64(q.slotCount)
 	}
-	return q.remuxSlots > maxRemuxLoad*float64(q.slotCount)
+	return q.remuxSlots > q.tuning.MaxRemuxLoad*float64(q.slotCount)
 }
 
 // limitUrgency applies the floor of class to slack.
-func limitUrgency(class queueClass, slack time.Duration) time.Duration {
-	if floor := slackFloors[class]; slack < floor {
-		slack = floor + (slack-floor)/ageingDivisor
+func (q *workQueue) limitUrgency(class queueClass, slack time.Duration) time.Duration {
+	floors := [classCount]time.Duration{classBulk: q.tuning.BulkFloor, classSeeking: -q.tuning.SeekFloorDelay, classPlaying: minTime}
+	if floor := floors[class]; slack < floor {
+		slack = floor + (slack-floor)/time.Duration(q.tuning.AgeingDivisor)
 	}
 	if class == classBulk {
-		return max(slack, urgentSlack)
+		return max(slack, q.tuning.UrgentSlack)
 	}
 	return slack
 }
 
 // computeViewerCredit favours a must segment for which several viewers wait. pending may be nil.
-func computeViewerCredit(pending *pendingSegment) time.Duration {
+func (e *environment) computeViewerCredit(pending *pendingSegment) time.Duration {
 	if pending == nil {
 		return 0
 	}
-	return min(time.Duration(max(pending.viewerCount-1, 0))*viewerCredit, maxViewerCredit)
+	return min(time.Duration(max(pending.viewerCount-1, 0))*e.tuning.ViewerCredit, e.tuning.MaxViewerCredit)
 }
 
 // startViewer records a claim for the cursor's segment, made with the given slack.
@@ -113,11 +86,12 @@ func (q *workQueue) detectOverload() {
 		q.noneWaitingAt = q.now
 	}
 	q.hasProbeBacklog = slices.ContainsFunc(q.queues[:], func(queue timeheap.Heap[*cursor]) bool {
-		return len(queue) > 0 && queue[0].Value.track.id == segment.TrackManifest && q.now-queue[0].Value.entersAt > overloadWait
+		return len(queue) > 0 && queue[0].Value.track.id == segment.TrackManifest &&
+			q.now-queue[0].Value.entersAt > q.tuning.OverloadWait
 	})
 	q.hasLateWork = q.hasQueuedLongerThan(demand.MustDeadline)
-	if q.now-q.noneWaitingAt > overloadWait || q.hasQueuedLongerThan(overloadWait) {
-		q.overloadedUntil = q.now + overloadHold
+	if q.now-q.noneWaitingAt > q.tuning.OverloadWait || q.hasQueuedLongerThan(q.tuning.OverloadWait) {
+		q.overloadedUntil = q.now + q.tuning.OverloadHold
 	}
 }
 
@@ -139,7 +113,7 @@ func (d *Dispatcher) GetBackpressure() demand.Backpressure {
 	backpressure.FittingRenditionCount = d.sessions.countFittingRenditions()
 	backpressure.RemuxLoad = d.computeRemuxLoad()
 	backpressure.WaitingTitles = d.queue.background.waitingTitles
-	backpressure.RetryAfter = max(backpressure.RetryAfter, busyRetryAfter)
+	backpressure.RetryAfter = max(backpressure.RetryAfter, d.tuning.BusyRetryAfter)
 	return backpressure
 }
 
@@ -155,7 +129,7 @@ func (p *workerPool) countIdleSlots() (count int) {
 func (c *cursor) isProtectedSeek() bool {
 	owner := c.viewer.session
 	return owner.stage == demand.Playing && c.isBlocking() &&
-		(owner.table.ledger.IsOverloaded() || owner.table.ledger.ComputeBacklog() > overdueMargin)
+		(owner.table.ledger.IsOverloaded() || owner.table.ledger.ComputeBacklog() > c.viewer.tuning.OverdueMargin)
 }
 
 // isLateNewcomer reports whether the viewer has already missed the deadline for its first video, by waiting for admission.

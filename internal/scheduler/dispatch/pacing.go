@@ -11,9 +11,6 @@ import (
 // An admitted session can raise its rate or rendition. While the admitted sessions do not fit, such a session's
 // work is urgent only at the pace of its admission, and the increase gets the capacity that the others leave.
 
-// confirmationTime is the time for which a change must fit before the admission covers it. All schedulers know it by then.
-const confirmationTime = 3 * time.Second
-
 // pacer is the state of one session. Its rates are in renditionWork per second, so they do not change with cost estimates.
 type pacer struct {
 	statedRate, admittedRate float64
@@ -49,7 +46,7 @@ func (s *session) updatePacer() {
 	case s.pacer.admittedRate == 0 || s.account.GetState() != demand.Admitted || s.stage != demand.Playing:
 		s.pacer.admittedRate = rate
 	case rate != s.pacer.statedRate || s.isPaced() || s.pacer.exceedsAdmission() && s.table.ledger.IsNearCapacity():
-		s.pacer.confirmsAt = now + confirmationTime
+		s.pacer.confirmsAt = now + s.table.tuning.ConfirmationTime
 	case now >= s.pacer.confirmsAt:
 		s.pacer.admittedRate = rate
 	}

@@ -34,7 +34,7 @@ func (p *claimPlanner) computeMaxPartCount(first *cursor) int {
 		count = len(p.pool.targets) / 2
 	}
 	if p.isInterrupted(first) {
-		return max(count, min(len(p.pool.targets), p.slotCount, maxInterruptedPartCount))
+		return max(count, min(len(p.pool.targets), p.slotCount, p.tuning.MaxInterruptedPartCount))
 	}
 	return count
 }
@@ -96,9 +96,9 @@ func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount 
 	}
 	margin := failpoint.ChooseValue(failpoint.EagerSplits, p.costs.computeInitialMargin(first.track), 100)
 	// A straggler also loses a share of the time before the wait starts.
-	timeLeft := p.computeTimeLeft(first) - time.Duration((1-1/maxStragglerRatio)*float64(max(first.entersAt-p.now, 0)))
+	timeLeft := p.computeTimeLeft(first) - time.Duration((1-1/p.tuning.MaxStragglerRatio)*float64(max(first.entersAt-p.now, 0)))
 	if first.isHedge {
-		timeLeft = minWaitTarget - p.waitTarget
+		timeLeft = p.tuning.MinWaitTarget - p.waitTarget
 	}
 	computePenalty := func(cost time.Duration) float64 {
 		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft) +

@@ -2,18 +2,13 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// longPrerollWait is the shortest possible wait from which a part goes to the fastest worker.
-	longPrerollWait = 900 * time.Millisecond
-	// inputBoundChoiceCount is the number of workers among which an input-bound claim is placed.
-	inputBoundChoiceCount = 8
-)
+// inputBoundChoiceCount is the number of workers among which an input-bound claim is placed.
+const inputBoundChoiceCount = 8
 
 // hasLongPreroll reports whether only a faster worker can shorten the wait for the next part of the cursor's segment.
 func (p *claimPlanner) hasLongPreroll(head *cursor) bool {
@@ -23,7 +18,7 @@ func (p *claimPlanner) hasLongPreroll(head *cursor) bool {
 	shortest, _ := head.findUnclaimedUnits()
 	shortest.Start = max(shortest.End, minPartUnits) - minPartUnits
 	cost := p.costs.estimateCost(head.viewer, head.track, step{index: head.index, part: shortest}, nil)
-	return cost-p.computeTimeLeft(head) > longPrerollWait
+	return cost-p.computeTimeLeft(head) > p.tuning.LongPrerollWait
 }
 
 // findFastestWorker returns the worker other than excluded that decodes fastest among those whose work has slack, or nil.

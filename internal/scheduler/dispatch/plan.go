@@ -17,7 +17,7 @@ type claimPlanner struct {
 	waitTarget time.Duration
 	// spareRatio is the price of CPU time in an idle cluster over the current one.
 	spareRatio float64
-	// queueSlack is the moving average of the slack of the most urgent queued work, up to spareSlack.
+	// queueSlack is the moving average of the slack of the most urgent queued work, up to UsualLag.
 	queueSlack average.Moving
 	// burstEndsAt is the deadline of the last must work that arrived during a backlog.
 	burstEndsAt time.Duration

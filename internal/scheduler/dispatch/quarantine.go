@@ -7,16 +7,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 )
 
-const (
-	// From its second fault on, a worker gets no claims for minQuarantine, doubled for each further fault.
-	minQuarantine = 2 * time.Second
-	maxQuarantine = 32 * time.Second
-	// faultRetention is the time without a fault after which a worker's count starts again.
-	faultRetention = time.Minute
-	// workersPerQuarantine bounds the capacity that a flaky source or store can put in quarantine.
-	workersPerQuarantine = 10
-)
-
 // workerFaults records the failures of a worker at segments that another worker then made.
 type workerFaults struct {
 	count    int
@@ -42,13 +32,13 @@ func (f *workerFaults) recordSuccess() {
 
 func (p *workerPool) recordWorkerFault(suspect *worker, err error) {
 	faults := &suspect.faults
-	if p.now-faults.lastAt > faultRetention {
+	if p.now-faults.lastAt > p.tuning.FaultRetention {
 		*faults = workerFaults{}
 	}
 	faults.count, faults.lastErr, faults.lastAt, faults.isSharedOutage = faults.count+1, err, p.now, false
 	if faults.count > 1 && !p.isQuarantined(suspect) && p.workers[suspect.id] != nil &&
-		len(p.quarantined) <= len(p.workers)/workersPerQuarantine {
-		faults.duration = min(max(2*faults.duration, minQuarantine), maxQuarantine)
+		len(p.quarantined) <= len(p.workers)/p.tuning.WorkersPerQuarantine {
+		faults.duration = min(max(2*faults.duration, p.tuning.MinQuarantine), p.tuning.MaxQuarantine)
 		p.quarantined, suspect.slots = append(p.quarantined, suspect), nil
 		p.rankWorker(suspect)
 	}
@@ -60,7 +50,7 @@ func (p *workerPool) isQuarantined(checked *worker) bool {
 
 // isFaulty reports whether a worker has recently had repeated faults, in quarantine or not.
 func (p *workerPool) isFaulty(checked *worker) bool {
-	return checked.faults.count > 1 && p.now-checked.faults.lastAt <= faultRetention
+	return checked.faults.count > 1 && p.now-checked.faults.lastAt <= p.tuning.FaultRetention
 }
 
 // expireQuarantines also ends them if no other worker takes claims. A worker's next report restores its slots.

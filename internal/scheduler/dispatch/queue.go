@@ -14,9 +14,6 @@ import (
 // that they are claimed in playback order, audio before video.
 const orderStep = 100 * time.Nanosecond
 
-// costMargin ranks must work by a high estimate, because in a burst the longest encodes overrun their deadline first.
-const costMargin = 0.2
-
 // workQueue orders the unclaimed work, and hands it to free slots.
 type workQueue struct {
 	*environment
@@ -34,7 +31,7 @@ type workQueue struct {
 	inputBound []*cursor
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
 	hasLateWork bool
-	// hasProbeBacklog means that a probe had queued for overloadWait at the last tick.
+	// hasProbeBacklog means that a probe had queued for OverloadWait at the last tick.
 	hasProbeBacklog bool
 	// noneWaitingAt is the last tick at which no session waited, and overloadedUntil the time until which far tiers are refused.
 	noneWaitingAt, overloadedUntil time.Duration
@@ -76,7 +73,8 @@ func (q *workQueue) updateCursor(current *cursor) {
 		}
 	}
 	if isFound && q.planner.isAccumulatingRun(current) {
-		q.titles.scheduleRescan(current.track.title, current.entersAt-minAccumulationSlack/2) // The viewer may state nothing more.
+		// The viewer may state nothing more.
+		q.titles.scheduleRescan(current.track.title, current.entersAt-q.tuning.MinAccumulationSlack/2)
 		isFound = false
 	}
 	if !isFound {
@@ -87,14 +85,14 @@ func (q *workQueue) updateCursor(current *cursor) {
 	class := q.classifyCursor(current)
 	if class != classLookAhead {
 		key += q.planner.computeBurstDelay(current, current.entersAt-key)
-		key -= time.Duration(costMargin * float64(current.entersAt-key))
+		key -= time.Duration(q.tuning.CostMargin * float64(current.entersAt-key))
 	}
 	switch {
 	case class == classBulk && !current.viewer.session.isProbe:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)
 	case class == classSeeking && q.hasLateWork:
-		key -= computeViewerCredit(current.track.pending[current.index])
+		key -= q.computeViewerCredit(current.track.pending[current.index])
 	case class == classPlaying && current.entersAt <= current.viewer.firstClaimAt:
 		// The rest of the must window follows the first claim at the same urgency.
 		key = current.viewer.firstClaimKey + current.computeOrderOffset()
@@ -186,7 +184,7 @@ func (q *workQueue) findHead() (*cursor, time.Duration) {
 	headSlack := claim.IdleSlack
 	for class := range classCount {
 		if first := q.findClassHead(class); first != nil && class != classWaitingProbe {
-			if slack := limitUrgency(class, first.node.Key-q.now); slack < headSlack {
+			if slack := q.limitUrgency(class, first.node.Key-q.now); slack < headSlack {
 				head, headSlack = first, slack
 			}
 		}

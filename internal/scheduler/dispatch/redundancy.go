@@ -9,14 +9,10 @@ import (
 )
 
 const (
-	// maxStragglerRatio is the time, over its estimate, within which nearly every part ends.
-	maxStragglerRatio = 1.6
 	// stragglerPriorWeight is the weight, in splits, of the assumption that all parts take their estimated time.
 	stragglerPriorWeight = 8
 	// maxStragglerExcess bounds the effect of a stalled worker.
 	maxStragglerExcess = 0.5
-	// stragglerHorizon is the encode time, with preemptions, for whose delay look-ahead work starts earlier.
-	stragglerHorizon = 5 * time.Second
 )
 
 // recordStragglers learns how much longer than the average part of a segment the slowest takes, relative to their estimates.
@@ -51,7 +47,7 @@ func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned clai
 		}
 		next := leases[offset]
 		addedCost := time.Duration(next.Part.End-planned.Part.End) * unitCost
-		savedTime := time.Duration(maxStragglerRatio*float64(next.Cost)) - planned.Cost - addedCost
+		savedTime := time.Duration(p.tuning.MaxStragglerRatio*float64(next.Cost)) - planned.Cost - addedCost
 		if p.computeDelayPenalty(first, planned.Cost+addedCost, savedTime) <= float64(addedCost) {
 			return parts
 		}

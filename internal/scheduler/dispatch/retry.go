@@ -9,15 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 )
 
-const (
-	// otherWorkerTimeout is the wait for another worker's slot, after which any worker may repeat a failed attempt.
-	otherWorkerTimeout = 2 * time.Second
-	// confirmingWorkerCount is the number of workers that must fail before a permanent error reaches viewers.
-	confirmingWorkerCount = 2
-	// confirmationTimeout is the time after which a worker may publish an incomplete probe alone, if no other can read the source.
-	confirmationTimeout = 30 * time.Second
-)
-
 // retry is a failed segment that is tried on another worker, because the fault can be the worker's own.
 type retry struct {
 	// failed is the ended lease of the last attempt.
@@ -35,14 +26,14 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	}
 	if problem.GetCode(failed.err) == problem.IncompleteProbe && !slices.Contains(failed.incompleteProbers, held.holder) {
 		failed.incompleteProbers = append(failed.incompleteProbers, held.holder)
-		failed.confirmationDeadline = t.now + confirmationTimeout
+		failed.confirmationDeadline = t.now + t.tuning.ConfirmationTimeout
 	}
 	// A worker that fails again, while the others are busy, confirms nothing.
 	if !slices.Contains(failed.workers, held.holder) {
 		failed.workers = append(failed.workers, held.holder)
 	}
 	isPermanent = isPermanent && problem.GetCode(failed.err) != problem.VersionGone // Several workers can have outdated copies.
-	if count := len(failed.workers); count >= maxAttempts || isPermanent && count >= confirmingWorkerCount ||
+	if count := len(failed.workers); count >= t.tuning.MaxAttempts || isPermanent && count >= t.tuning.ConfirmingWorkerCount ||
 		t.pool.findTargetExcept(failed.workers...) == nil {
 		return false
 	}
@@ -98,7 +89,7 @@ func (t *leaseTable) pushRetries() {
 			return true
 		}
 		pending := listed.failed.track.pending[listed.index]
-		return pending == nil || len(pending.leases) == 0 && t.now >= listed.failure.failedAt+otherWorkerTimeout
+		return pending == nil || len(pending.leases) == 0 && t.now >= listed.failure.failedAt+t.tuning.OtherWorkerTimeout
 	})
 	for _, listed := range t.retries {
 		if first := listed.buildCursor(t.now); first != nil {

@@ -9,25 +9,14 @@ import (
 )
 
 // A run is a claim of consecutive segments. They share one start-up and one decode from the previous keyframe.
-const (
-	// assumedKeyframeInterval, in segments, fits sources with a keyframe every 1, 2, 4, 5 or 10 s.
-	assumedKeyframeInterval = 10
-	// slackPerSegment is the slack that lengthens a run by one segment.
-	slackPerSegment = 3 * time.Second
-	// amortizedRunLength is the length from which the start-up of a video run costs under 2%.
-	amortizedRunLength = 5
-	// Without minLookAheadRunLength, the start-up of single segments takes the capacity that would restore their slack.
-	minLookAheadRunLength = 3
-	// Work with more than minAccumulationSlack waits until accumulatedRunLength segments are demanded.
-	minAccumulationSlack = 25 * time.Second
-	accumulatedRunLength = 10
-)
+// assumedKeyframeInterval, in segments, fits sources with a keyframe every 1, 2, 4, 5 or 10 s.
+const assumedKeyframeInterval = 10
 
 // isAccumulatingRun reports whether the cursor is near the end of a window that
 // advances. Claiming each segment as it enters would make every run one segment long.
 func (p *claimPlanner) isAccumulatingRun(current *cursor) bool {
-	return current.viewer.isAdvancing && current.entersAt-p.now > minAccumulationSlack &&
-		current.viewer.findTier(current.index+accumulatedRunLength-1) == demand.TierCount
+	return current.viewer.isAdvancing && current.entersAt-p.now > p.tuning.MinAccumulationSlack &&
+		current.viewer.findTier(current.index+p.tuning.AccumulatedRunLength-1) == demand.TierCount
 }
 
 // isRunBoundary reports whether a run that starts at index decodes little of what the previous run has decoded.
@@ -37,7 +26,7 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 	if !isKnown || id.Kind() != segment.KindVideo {
 		return index%assumedKeyframeInterval == 0
 	}
-	for later := index + 1; later <= index+amortizedRunLength && preroll > segment.Duration/4; later++ {
+	for later := index + 1; later <= index+uint32(v.tuning.AmortizedRunLength) && preroll > segment.Duration/4; later++ {
 		if laterPreroll, _ := v.findPreroll(later); preroll >= segment.Duration || laterPreroll < preroll-segment.Duration/4 {
 			return false
 		}
@@ -49,13 +38,13 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 // The run grows with its slack and ends at a keyframe, but holds only segments that it will finish in time.
 func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
 	var continuations []claim.Continuation
-	minLength, alignedCount := int(min(max(slack, 0)/slackPerSegment, amortizedRunLength)), -1
+	minLength, alignedCount := min(int(max(slack, 0)/p.tuning.SlackPerSegment), p.tuning.AmortizedRunLength), -1
 	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.
 	if first.track.id.Kind() != segment.KindVideo || first.viewer.hasPreroll(first.index) || p.ledger.IsSchedulerSaturated() {
-		minLength = amortizedRunLength
+		minLength = p.tuning.AmortizedRunLength
 	} else if first.viewer.findTier(first.index) == demand.Soon && p.ledger.IsNearCapacity() ||
 		p.ledger.HasLastingPeak() && !first.isPaced() {
-		minLength = max(minLength, minLookAheadRunLength)
+		minLength = max(minLength, p.tuning.MinLookAheadRunLength)
 	}
 	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure
 	for index := first.index + 1; ; index++ {
@@ -84,8 +73,8 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 		}
 		// The slack of a run that is slower than playback already allows for its last segment, and must not fall again.
 		// A background run regains the slack that it has lost to preemptions. Either would become unpreemptible.
-		if next.Interval = max(next.Interval, next.Cost); slack == shareClaimSlack {
-			next.Interval = max(next.Interval, next.Cost+urgentSlack)
+		if next.Interval = max(next.Interval, next.Cost); slack == p.tuning.ShareClaimSlack {
+			next.Interval = max(next.Interval, next.Cost+p.tuning.UrgentSlack)
 		}
 		continuations = append(continuations, next)
 	}
@@ -105,7 +94,7 @@ func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bo
 	// A new claim lags as much as the queue.
 	newWait := max(planned.longestCost-timeLeft, -p.getQueueSlack())
 	overhead := planned.totalCost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
-	return isLate && newWait < min(wait, demand.MustDeadline-overdueMargin) ||
+	return isLate && newWait < min(wait, demand.MustDeadline-p.tuning.OverdueMargin) ||
 		p.computeWaitPenalty(&needed, wait)-p.computeWaitPenalty(&needed, newWait) > float64(overhead)
 }
 
@@ -121,7 +110,7 @@ func (p *claimPlanner) computeRunLead(owner *viewer, planned *track, index uint3
 		lead = max(lead, lag)
 	}
 	if owner.findTier(index) != demand.Must {
-		lead += p.costs.estimateStragglerDelay(stragglerHorizon)
+		lead += p.costs.estimateStragglerDelay(p.tuning.StragglerHorizon)
 	}
 	return lead
 }

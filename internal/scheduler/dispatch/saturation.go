@@ -12,8 +12,6 @@ import (
 const (
 	// saturationSpan is the number of ticks over which the detector averages.
 	saturationSpan = 5
-	// minSlotUtilization is the utilization below which the slots are not the cause of a queue.
-	minSlotUtilization = 0.75
 	// timerSlack is the input delay of an idle scheduler.
 	timerSlack = 2 * time.Millisecond
 )
@@ -44,9 +42,10 @@ func (d *Dispatcher) detectSaturation() {
 	s.busySlots.AddSample(float64(encodeTime-s.encodeTime)/float64(max(d.now-s.checkedAt, 1)), saturationSpan)
 	s.queuedShare.AddExponentialSample(queued, saturationSpan)
 	isSaturated := s.queuedShare.Mean > 0.5 &&
-		s.inputDelay.Mean > max(float64(timerSlack), (1-minSlotUtilization)*d.costs.getUnitCost()) &&
-		s.busySlots.Mean*float64(d.ledger.CountSchedulers()) < minSlotUtilization*float64(d.slotCount)
-	d.ledger.MeasureThroughput(d.now-s.checkedAt, isSaturated, amortizedRunLength*d.costs.estimateSize(segment.Track720p))
+		s.inputDelay.Mean > max(float64(timerSlack), (1-d.tuning.MinSlotUtilization)*d.costs.getUnitCost()) &&
+		s.busySlots.Mean*float64(d.ledger.CountSchedulers()) < d.tuning.MinSlotUtilization*float64(d.slotCount)
+	d.ledger.MeasureThroughput(d.now-s.checkedAt, isSaturated,
+		float64(d.tuning.AmortizedRunLength)*d.costs.estimateSize(segment.Track720p))
 	s.encodeTime, s.checkedAt = encodeTime, d.now
 }
 

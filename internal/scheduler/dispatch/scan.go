@@ -11,12 +11,8 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// scanLookAhead extends a scan, so that it also covers the soon window of the viewer.
-	scanLookAhead = uint32(demand.SoonHorizon / segment.ScanUnit)
-	// scansPerSlot bounds the CPU time and the source requests of a worker's scans, which take no slot.
-	scansPerSlot = 4
-)
+// scanLookAhead extends a scan, so that it also covers the soon window of the viewer.
+const scanLookAhead = uint32(demand.SoonHorizon / segment.ScanUnit)
 
 // scanQueue turns the scan demands of workers into claims. A track has one claim at a time, which continues from its frontier.
 type scanQueue struct {
@@ -61,7 +57,7 @@ func (q *scanQueue) setDemands(sender *worker, demands []claim.ScanDemand) {
 		demanded.scan.waiters = append(demanded.scan.waiters, scanWaiter{stated, sender, q.now + stated.Slack})
 		demanded.scan.demandedAt, sender.scans, q.hasScanChanges = q.now, append(sender.scans, demanded.scan), true
 		if expiry := &demanded.title.expiryNode; expiry.Owner != nil {
-			q.titles.expiries.Set(expiry, q.now+retentionTime)
+			q.titles.expiries.Set(expiry, q.now+q.tuning.RetentionTime)
 		}
 	}
 }
@@ -108,7 +104,7 @@ func (q *scanQueue) updateScan(current *scan) (hasEnded bool) {
 		assignment.ScanResults = append(assignment.ScanResults, result)
 		return true
 	})
-	if hasEnded = q.now-current.demandedAt > urgentSlack; hasEnded {
+	if hasEnded = q.now-current.demandedAt > q.tuning.UrgentSlack; hasEnded {
 		for _, held := range slices.Backward(current.listLeases()) {
 			q.leases.revokeLease(held, 0)
 		}
@@ -174,7 +170,7 @@ func (q *scanQueue) pushClaim(queued *scan) {
 func (q *scanQueue) selectWorker(requester *worker, avoided []*worker) (selected *worker) {
 	for attempt, candidate := 0, requester; attempt <= inputBoundChoiceCount; attempt++ {
 		scanCount := candidate.countLeases(func(held *lease) bool { return held.Track.IsScan() && held.isEncoding() })
-		if scanCount < scansPerSlot*len(candidate.slots) && !slices.Contains(avoided, candidate) {
+		if scanCount < q.tuning.ScansPerSlot*len(candidate.slots) && !slices.Contains(avoided, candidate) {
 			if selected = candidate; !candidate.mayLackSource() {
 				break
 			}

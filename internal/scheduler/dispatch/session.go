@@ -10,9 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// probeQuotaPerSlot is twice the probes that a slot runs at once. Each play of an original needs one, and no encode.
-const probeQuotaPerSlot = 8
-
 // sessionTable groups demands into sessions and clients, and keeps their accounts in the ledger.
 type sessionTable struct {
 	*environment
@@ -85,9 +82,9 @@ func (t *sessionTable) updateRequesters(changed *session) {
 	if len(set.sessions) == 0 {
 		delete(t.requesters, changed.client)
 	}
-	quota := ledger.ComputeClientQuota(t.slotCount)
+	quota := t.ledger.ComputeClientQuota(t.slotCount)
 	if changed.isProbe {
-		quota += probeQuotaPerSlot * t.slotCount
+		quota += t.tuning.ProbeQuotaPerSlot * t.slotCount
 	}
 	if isBulk := len(set.sessions) > quota; isBulk != set.isBulk {
 		set.isBulk = isBulk
@@ -139,7 +136,7 @@ func (t *sessionTable) ensureSession(stated demand.Demand) *session {
 	return found
 }
 
-// leaveSession keeps an unused session's state for retentionTime. After the loss of its gateway under
+// leaveSession keeps an unused session's state for RetentionTime. After the loss of its gateway under
 // overload, it also keeps its charge: see MarkGatewaySilent.
 func (t *sessionTable) leaveSession(removed *viewer, isGatewayLost bool) {
 	left := removed.session
@@ -149,7 +146,7 @@ func (t *sessionTable) leaveSession(removed *viewer, isGatewayLost bool) {
 		t.updateCharge(left)
 	}
 	if len(left.viewers) == 0 && left.id != 0 {
-		t.unusedSessions.Set(&left.expiryNode, t.now+retentionTime)
+		t.unusedSessions.Set(&left.expiryNode, t.now+t.tuning.RetentionTime)
 	}
 }
 

@@ -99,11 +99,11 @@ func (s *statistics) recordFinalFailure(now time.Duration, titleID string, err e
 
 // listFaults reports a recent failure until an encode succeeds. One that is not
 // the title's own is reported for longer than the interval of its retries.
-func (s *statistics) listFaults(now time.Duration) []client.Fault {
+func (s *statistics) listFaults(now, retryDelay time.Duration) []client.Fault {
 	age, health := now-s.lastFailureAt, client.HealthFailing
 	isPermanent := problem.GetCode(s.lastFailure).IsPermanent()
 	if s.lastFailure == nil || age > bucketCount*bucketDuration ||
-		s.encodeCountSinceFailure > 0 && (isPermanent || age > 2*mustRetryDelay) {
+		s.encodeCountSinceFailure > 0 && (isPermanent || age > 2*retryDelay) {
 		return nil
 	} else if isPermanent {
 		health = client.HealthDegraded

@@ -22,7 +22,7 @@ const (
 // BuildStatus returns the scheduler's workers, queue figures and recent cold must waits. It visits
 // every viewer, so it calls yield often; during yield the dispatcher may handle other inputs.
 func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogram) {
-	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now)}
+	status := client.Status{MustLoad: d.ComputeMustLoad(), Faults: d.statistics.listFaults(d.now, d.tuning.MustRetryDelay)}
 	damagedTitles, damageFaults := d.damages.describeTitles(d.now)
 	status.DamagedTitles, status.Faults = damagedTitles, append(status.Faults, damageFaults...)
 	status.WaitingSessionCount, status.AdmissionLimit = d.ledger.GetSums().WaitingCount, d.ledger.FindLimit()
@@ -84,7 +84,7 @@ func (p *workerPool) describeWorker(w *worker) client.Node {
 		Slots: w.SlotCount, BusySlots: len(w.slots) - w.slots.CountAtLeast(claim.IdleSlack),
 	}
 	switch {
-	case w.silentTicks > urgentLeaseTicks && !node.IsHealthy:
+	case w.silentTicks > p.tuning.UrgentLeaseTicks && !node.IsHealthy:
 		node.Detail = "sends no heartbeats"
 	case p.isFaulty(w) && !w.faults.isSharedOutage:
 		node.IsHealthy, node.Detail = true, "fails where other workers succeed: "+w.faults.lastErr.Error()

@@ -12,10 +12,6 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// retentionTime is the time for which a title without viewers keeps its
-// subscription, its learned costs and its failures, and a session without demand its admission.
-const retentionTime = 10 * time.Second
-
 // titleTable holds the titles that have demand or claims.
 type titleTable struct {
 	*environment
@@ -152,7 +148,7 @@ func (t *titleTable) ensureTitle(ref segment.TitleRef) *title {
 		found = &title{TitleRef: ref, subscribedAt: t.now}
 		found.rescanNode.Value, found.expiryNode.Value, found.rotationNode.Value = found, found, found
 		t.byVersion[ref.TitleVersion] = found
-		t.expiries.Set(&found.expiryNode, t.now+retentionTime)
+		t.expiries.Set(&found.expiryNode, t.now+t.tuning.RetentionTime)
 		t.effects.Subscribe(ref.TitleVersion)
 	}
 	return found

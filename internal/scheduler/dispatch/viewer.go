@@ -9,19 +9,17 @@ import (
 
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/segment"
 )
 
-const (
-	// minTime precedes every time, and does not overflow in arithmetic.
-	minTime = time.Duration(math.MinInt64 / 4)
-	// expectedPause is the time after which a paused viewer is assumed to resume.
-	expectedPause = 10 * time.Second
-)
+// minTime precedes every time, and does not overflow in arithmetic.
+const minTime = time.Duration(math.MinInt64 / 4)
 
 // viewer is the state of one demand.
 type viewer struct {
 	demand.Demand
+	tuning  *tuning.Tuning
 	gateway GatewayID
 	session *session
 	// isHandedOver means that the viewer is being removed but continues through another gateway or scheduler.
@@ -61,8 +59,8 @@ type viewer struct {
 	jobNode timeheap.Node[*viewer]
 }
 
-func newViewer(gateway GatewayID) *viewer {
-	created := &viewer{gateway: gateway, statedAt: minTime, startedAt: minTime, firstClaimAt: minTime}
+func newViewer(gateway GatewayID, tuned *tuning.Tuning) *viewer {
+	created := &viewer{tuning: tuned, gateway: gateway, statedAt: minTime, startedAt: minTime, firstClaimAt: minTime}
 	created.silenceNode.Value, created.jobNode.Value = created, created
 	return created
 }
@@ -142,7 +140,7 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 		current.playedAt, current.playedRate = statedAt, stated.Rate
 	}
 	if stated.Rate == 0 {
-		current.playsAt += expectedPause
+		current.playsAt += d.tuning.ExpectedPause
 	}
 	if current.title == nil {
 		d.attachViewer(current)
@@ -181,7 +179,7 @@ func (d *Dispatcher) detachViewer(current *viewer) {
 	detached.viewers = slices.Delete(detached.viewers, last, last+1)
 	if last == 0 {
 		detached.rotationNode.Remove()
-		d.titles.expiries.Set(&detached.expiryNode, d.now+retentionTime)
+		d.titles.expiries.Set(&detached.expiryNode, d.now+d.tuning.RetentionTime)
 	}
 	current.title, current.cursors = nil, nil
 }

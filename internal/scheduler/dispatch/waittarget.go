@@ -8,30 +8,13 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 )
 
-// journal/split-encodes.md and journal/long-preroll.md have the measurements behind these values.
-const (
-	// minWaitTarget is the wait for a cold must segment that splitting aims at while the queue has at least spareSlack.
-	minWaitTarget = 700 * time.Millisecond
-	spareSlack    = -300 * time.Millisecond
-	// waitTargetSlope exceeds 1, so that work which lags only as much as the whole queue is not split.
-	waitTargetSlope = 1.5
-	// queueSlackPeriod is the time constant of claimPlanner.queueSlack.
-	queueSlackPeriod = time.Second
-	// An idle cluster spends (wait / minWaitTarget) ^ waitExponent seconds of CPU time to save a second of a wait.
-	waitExponent = 5
-	// The price of CPU time rises exponentially with the share of the slots that must work needs, above usualMustShare.
-	usualMustShare, mustSharePriceSlope = 0.35, 6
-	slotsPerProbe                       = 4
-	// minPricedSlotCount keeps the parts of one seek from raising the price in a small cluster.
-	minPricedSlotCount = 32
-)
-
-// measureSlack returns the slack of the most urgent queued work, up to spareSlack.
+// measureSlack returns the slack of the most urgent queued work, up to UsualLag.
 func (q *workQueue) measureSlack() time.Duration {
-	slack := spareSlack
+	slack := -q.tuning.UsualLag
 	for class := classSeeking; class < classCount; class++ {
 		// The segments after a seek have no slack either, and count only if they remain queued.
-		if first := q.findClassHead(class); first != nil && (class == classLookAhead || q.now-first.entersAt > 2*preemptionDelay) {
+		if first := q.findClassHead(class); first != nil &&
+			(class == classLookAhead || q.now-first.entersAt > 2*q.tuning.PreemptionDelay) {
 			slack = min(slack, max(first.entersAt-q.computeLeadTime(first)-q.now, first.node.Key-q.now, -demand.MustDeadline))
 		}
 	}
@@ -41,28 +24,29 @@ func (q *workQueue) measureSlack() time.Duration {
 // updateWaitTarget lengthens the target as the queue runs out of slack. Parts and short runs
 // cost extra CPU, so a cluster without spare capacity splits only its costliest segments.
 func (p *claimPlanner) updateWaitTarget(slack time.Duration) {
-	p.queueSlack.AddExponentialSample(float64(slack), float64(queueSlackPeriod/claim.TickInterval))
-	p.waitTarget = minWaitTarget + time.Duration(waitTargetSlope*float64(spareSlack-p.getQueueSlack()))
+	p.queueSlack.AddExponentialSample(float64(slack), float64(p.tuning.QueueSlackPeriod/claim.TickInterval))
+	p.waitTarget = p.tuning.MinWaitTarget + time.Duration(p.tuning.WaitTargetSlope*float64(-p.tuning.UsualLag-p.getQueueSlack()))
 	// The queue lags only after the parts of a burst have filled all slots.
-	if p.ledger.ComputeBacklog() > overdueMargin {
+	if p.ledger.ComputeBacklog() > p.tuning.OverdueMargin {
 		p.waitTarget, p.burstEndsAt = max(p.waitTarget, demand.MustDeadline), p.now+demand.MustDeadline
 	}
 	// Each probe announces the must window of a play.
-	mustSlots := float64(p.mustSlotCount) + slotsPerProbe*float64(p.probeCount*p.ledger.CountSchedulers())
-	excess := min(mustSlots/float64(max(p.slotCount, minPricedSlotCount)), 1) - usualMustShare
-	p.spareRatio = min(math.Pow(float64(minWaitTarget)/float64(p.waitTarget), 3), math.Exp(-mustSharePriceSlope*excess))
+	mustSlots := float64(p.mustSlotCount) + p.tuning.SlotsPerProbe*float64(p.probeCount*p.ledger.CountSchedulers())
+	excess := min(mustSlots/float64(max(p.slotCount, p.tuning.MinPricedSlotCount)), 1) - p.tuning.UsualMustShare
+	p.spareRatio = min(math.Pow(float64(p.tuning.MinWaitTarget)/float64(p.waitTarget), 3),
+		math.Exp(-p.tuning.MustSharePriceSlope*excess))
 }
 
 func (p *claimPlanner) getQueueSlack() time.Duration { return time.Duration(p.queueSlack.Mean) }
 
-func (p *claimPlanner) isLagging() bool { return p.getQueueSlack() < 2*spareSlack }
+func (p *claimPlanner) isLagging() bool { return p.getQueueSlack() < -2*p.tuning.UsualLag }
 
 // computeWaitPenalty returns the nanoseconds of CPU time that it is worth to avoid a wait for the cursor's segment.
 // A wait within the target is free.
 func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) float64 {
 	integrateValue := func(end time.Duration) float64 {
-		ratio := float64(end) / float64(minWaitTarget)
-		return math.Pow(ratio, waitExponent) * float64(end) / (waitExponent + 1)
+		ratio := float64(end) / float64(p.tuning.MinWaitTarget)
+		return math.Pow(ratio, p.tuning.WaitExponent) * float64(end) / (p.tuning.WaitExponent + 1)
 	}
 	penalty := p.spareRatio * (integrateValue(max(wait, p.waitTarget)) - integrateValue(p.waitTarget))
 	if p.isInitialBurst() {
@@ -78,7 +62,8 @@ func (p *claimPlanner) computeWaitPenalty(waiting *cursor, wait time.Duration) f
 // All slots are free then, so the parts of such a burst would fill them before updateWaitTarget reacts.
 func (p *claimPlanner) isInitialBurst() bool {
 	return !p.isCalibrated() &&
-		p.ledger.ComputeBacklog()*time.Duration(p.slotCount) > overdueMargin*time.Duration(max(p.slotCount/4, minPricedSlotCount))
+		p.ledger.ComputeBacklog()*time.Duration(p.slotCount) >
+			p.tuning.OverdueMargin*time.Duration(max(p.slotCount/4, p.tuning.MinPricedSlotCount))
 }
 
 // computeTimeLeft returns the time until the wait for the cursor's segment starts. It is negative
@@ -89,7 +74,7 @@ func (p *claimPlanner) computeTimeLeft(waiting *cursor) time.Duration {
 
 // getProbeWait returns the time for which the viewer had waited for the title's probe before it demanded the cursor's segment.
 func (c *cursor) getProbeWait() time.Duration {
-	if probed := c.track.title; c.entersAt-probed.probedAt < overdueMargin {
+	if probed := c.track.title; c.entersAt-probed.probedAt < c.viewer.tuning.OverdueMargin {
 		return min(probed.probeWait, demand.MustDeadline/2)
 	}
 	return 0

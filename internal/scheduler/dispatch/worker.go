@@ -9,13 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
-)
-
-const (
-	// slowWorkerFactor is the encode time, relative to the average worker, above which a worker is slow.
-	slowWorkerFactor = 1.2
-	// slackPerCostFactor weighs a worker's speed against the slack of the work that a push would preempt.
-	slackPerCostFactor = 10 * time.Second
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 )
 
 // workerPool holds the connected workers.
@@ -35,6 +29,7 @@ type workerPool struct {
 // worker is the state of one worker connection.
 type worker struct {
 	claim.Registration
+	tuning *tuning.Tuning
 	id     WorkerID
 	leases []*lease
 	// scans lists those that have the demands of the last report.
@@ -62,7 +57,7 @@ type worker struct {
 	assignment          claim.Assignment
 	hasUnsentAssignment bool
 	node                timeheap.Node[*worker]
-	// sourceFailureExpiresAt is faultRetention after the worker's latest failed read of the source.
+	// sourceFailureExpiresAt is FaultRetention after the worker's latest failed read of the source.
 	sourceFailureExpiresAt time.Duration
 }
 
@@ -118,7 +113,7 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 }
 
 func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration) *worker {
-	added := &worker{Registration: registration, id: id}
+	added := &worker{Registration: registration, tuning: d.tuning, id: id}
 	added.node.Value, added.Claims = added, nil
 	d.pool.workers[id] = added
 	for _, restated := range registration.Claims {
@@ -172,9 +167,9 @@ func (p *workerPool) rankWorker(ranked *worker) {
 		score = time.Duration(min(ranked.slots.CountAtLeast(claim.IdleSlack), maxRankedIdleSlots))*claim.IdleSlack + p.now
 	}
 	if score > 0 {
-		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(slackPerCostFactor)), 0)
+		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(p.tuning.SlackPerCostFactor)), 0)
 	}
-	if ranked.getCostFactor() > slowWorkerFactor {
+	if ranked.getCostFactor() > p.tuning.SlowWorkerFactor {
 		score = min(score, 0)
 	}
 	p.targets.Set(&ranked.node, -score)

@@ -1,20 +1,13 @@
 package ledger
 
-import (
-	"time"
-
-	"github.com/dimora/playhead/internal/claim"
-)
+import "github.com/dimora/playhead/internal/claim"
 
 // The margins of an overload assume that a session stays. For brief sessions they admit fewer than the workers can
 // serve, so a queue would last at any load above that rate. journal/bugs/brief-viewers-sustain-overload.md has the measurements.
 
-// maxBriefBacklog is the backlog of must work up to which brief sessions are admitted.
-const maxBriefBacklog = 2 * time.Second
-
 func (l *Ledger) detectBriefSessions() {
 	// Fewer sessions can all end by chance.
-	minSlots := errorSessionCount * l.estimateError()
+	minSlots := l.tuning.ErrorSessionCount * l.estimateError()
 	l.briefTicks = max(l.briefTicks-1, 0)
 	if l.history.hasFullTurnover(recentPeriod, minSlots) || l.history.hasFullTurnover(loadPeriod, minSlots) {
 		l.briefTicks = int(recentPeriod / claim.TickInterval)
@@ -35,8 +28,8 @@ func (l *Ledger) measureClusterTurnover(sums Sums) turnover {
 // computeCapacityForBriefSessions has no margins, because departures soon correct an excess. The backlog paces the
 // admissions: most of such a session's work is its first must window, and its look-ahead can lag without a stall.
 func (l *Ledger) computeCapacityForBriefSessions() Load {
-	if l.ComputeBacklog() > maxBriefBacklog || l.conditions.HasQueuedMustWork {
+	if l.ComputeBacklog() > l.tuning.MaxBriefBacklog || l.conditions.HasQueuedMustWork {
 		return Load{}
 	}
-	return l.capacity.Scale(targetUtilization).subtract(l.sumSchedulers().Charged)
+	return l.capacity.Scale(l.tuning.TargetUtilization).subtract(l.sumSchedulers().Charged)
 }

@@ -7,15 +7,10 @@ import (
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
 )
 
-const (
-	// A client's quota is minClientQuota sessions, plus one for each slotsPerQuota slots.
-	minClientQuota, slotsPerQuota = 4, 4
-	// delayPerSession is the waiting time that each admitted session of its client, up to minClientQuota, costs a newcomer.
-	delayPerSession = time.Minute
-)
-
 // ComputeClientQuota returns the number of sessions or requests beyond which a client yields to other clients.
-func ComputeClientQuota(slotCount int) int { return minClientQuota + slotCount/slotsPerQuota }
+func (l *Ledger) ComputeClientQuota(slotCount int) int {
+	return l.tuning.MinClientQuota + slotCount/l.tuning.SlotsPerQuota
+}
 
 // clientEntry holds the sessions of one token subject or network address.
 type clientEntry struct {
@@ -53,12 +48,13 @@ func (l *Ledger) updateClient(changed *Account, wasWaiting bool) {
 }
 
 func (l *Ledger) computeClientDelay(waiting *Account) time.Duration {
-	return time.Duration(min(len(l.clients[waiting.clientHash].admitted)*(len(l.peers)+1), minClientQuota)) * delayPerSession
+	admittedCount := len(l.clients[waiting.clientHash].admitted) * l.CountSchedulers()
+	return time.Duration(min(admittedCount, l.tuning.MinClientQuota)) * l.tuning.DelayPerSession
 }
 
 // yieldsTo reports whether a client beyond its quota gives up its latest session. A small client can have any. One with
 // a much shorter queue can have those that arrived with the queue, so a tool cannot displace the viewers behind a proxy.
-func (c *clientEntry) yieldsTo(other *clientEntry) bool {
+func (c *clientEntry) yieldsTo(other *clientEntry, minClientQuota int) bool {
 	return other.countSessions() <= minClientQuota && len(c.admitted) > len(other.admitted)+1 ||
 		c.waitingCount > minClientQuota+2*other.waitingCount && c.admitted[0].Value.arrivedAt > c.queuedAt-recentPeriod
 }
@@ -71,12 +67,12 @@ func (l *Ledger) displaceFor(favoured *Account) bool {
 	var victim *clientEntry
 	for _, node := range l.largestClients[:min(len(l.largestClients), searchedNodeCount)] {
 		candidate := node.Value
-		if candidate != own && len(candidate.admitted)*schedulerCount > ComputeClientQuota(int(l.capacity[Workers])) &&
+		if candidate != own && len(candidate.admitted)*schedulerCount > l.ComputeClientQuota(int(l.capacity[Workers])) &&
 			(victim == nil || candidate.waitingCount > victim.waitingCount) {
 			victim = candidate
 		}
 	}
-	if victim == nil || l.capacity[Workers] == 0 || !victim.yieldsTo(own) {
+	if victim == nil || l.capacity[Workers] == 0 || !victim.yieldsTo(own, l.tuning.MinClientQuota) {
 		return false
 	}
 	displaced := victim.admitted[0].Value

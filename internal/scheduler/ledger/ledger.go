@@ -15,25 +15,13 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/segment"
-)
-
-const (
-	// targetUtilization is the share of each capacity that is given out under overload.
-	targetUtilization = 0.95
-	// promisedLoad is the load up to which promise P4 holds.
-	promisedLoad = 0.92
-	// maxPeakLoad bounds a short peak, which cannot be told from the start of an overload.
-	maxPeakLoad = 1.06
-	// Wrong estimates, seeks and switches cancel out among many sessions. A small cluster
-	// allows for the load of errorSessionCount sessions, up to maxErrorShare of its slots.
-	errorSessionCount, maxErrorShare = 3, 0.4
-	// maxBlockingShare is the share of the capacity that stays free for the first waiting session. Others overtake a larger one.
-	maxBlockingShare = 0.05
 )
 
 // Ledger is the backpressure of one scheduler.
 type Ledger struct {
+	tuning   *tuning.Tuning
 	own      Balance
 	peers    []Balance
 	gateways []*gateway
@@ -44,7 +32,7 @@ type Ledger struct {
 	// capacity and peakUsedLessAdmitted are the results of history.findPeaks.
 	capacity, peakUsedLessAdmitted Load
 	peakSlotsLessAdmitted          float64
-	// drainedWork is the part of totals.MustWork that a queue which is served at promisedLoad would have finished.
+	// drainedWork is the part of totals.MustWork that a queue which is served at PromisedLoad would have finished.
 	drainedWork Load
 	// encodedWork is the same in slot seconds, for a queue that all slots serve.
 	encodedWork float64
@@ -83,10 +71,10 @@ type Ledger struct {
 }
 
 // New returns a ledger without capacity. schedulerID is Balance.SchedulerID.
-func New(schedulerID uint64) *Ledger {
+func New(schedulerID uint64, tuned *tuning.Tuning) *Ledger {
 	return &Ledger{
 		own: Balance{SchedulerID: schedulerID}, clients: map[uint64]*clientEntry{}, capacity: Load{Store: math.Inf(1)},
-		outputCredit: math.Inf(1),
+		outputCredit: math.Inf(1), tuning: tuned,
 	}
 }
 
@@ -125,11 +113,11 @@ func (l *Ledger) Tick(conditions Conditions) {
 	l.capacity, l.peakUsedLessAdmitted = l.history.findPeaks()
 	l.peakSlotsLessAdmitted = l.history.findMeasuredPeak()
 	l.detectBriefSessions()
-	l.isNearCapacity = sums.Charged[Workers] > promisedLoad*l.capacity[Workers]
+	l.isNearCapacity = sums.Charged[Workers] > l.tuning.PromisedLoad*l.capacity[Workers]
 	l.hasLastingPeak = l.isNearCapacity &&
-		l.history.computeRates(l.totals, loadPeriod).MustWork[Workers] > promisedLoad*l.capacity[Workers]
+		l.history.computeRates(l.totals, loadPeriod).MustWork[Workers] > l.tuning.PromisedLoad*l.capacity[Workers]
 	l.isLoadUnknown = l.isLoadUnknown && l.history.sampleCount < 2*holdTicks
-	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(promisedLoad * claim.TickInterval.Seconds())) {
+	for resource, drained := range l.drainedWork.Add(l.capacity.Scale(l.tuning.PromisedLoad * claim.TickInterval.Seconds())) {
 		l.drainedWork[resource] = min(drained, l.totals.MustWork[resource])
 	}
 	l.encodedWork = min(l.encodedWork+l.capacity[Workers]*claim.TickInterval.Seconds(), l.sumEnteredWork())
@@ -140,7 +128,7 @@ func (l *Ledger) Tick(conditions Conditions) {
 	}
 	// A few seeks can exceed the capacity of a small cluster, whose sessions still fit.
 	charged := l.sumSchedulers().Charged
-	l.isOvercommitted = isOverloaded && !l.isWithinCapacity(charged) && !charged.isWithin(l.capacity.Scale(promisedLoad))
+	l.isOvercommitted = isOverloaded && !l.isWithinCapacity(charged) && !charged.isWithin(l.capacity.Scale(l.tuning.PromisedLoad))
 	if isOverloaded && l.sumSchedulers().WaitingCount > 0 {
 		l.overloadTicks = min(l.overloadTicks+1, holdTicks)
 	} else {
@@ -180,7 +168,7 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 	}
 	// The must work of the last loadPeriod omits the sessions that have waited.
 	if l.cooldownTicks > 0 {
-		return l.isWithinCapacity(possible.Add(Load{Workers: (1 - targetUtilization) * l.capacity[Workers]}))
+		return l.isWithinCapacity(possible.Add(Load{Workers: (1 - l.tuning.TargetUtilization) * l.capacity[Workers]}))
 	}
 	if l.isWithinCapacity(possible) {
 		return true
@@ -188,8 +176,8 @@ func (l *Ledger) canServeAll(sums Sums) bool {
 	firstWindows := sums.Waiting.Scale((demand.MustHorizon + segment.Duration).Seconds())
 	mustLoad := l.history.computeRates(l.totals, loadPeriod).MustWork.Add(firstWindows.Scale(1 / loadPeriod.Seconds()))
 	return l.isWithinCapacity(Load{Store: offered[Store]}) &&
-		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(maxPeakLoad)) &&
-		l.isBacklogInTime(firstWindows) && mustLoad.isWithin(l.capacity.Scale(promisedLoad))
+		offered.Add(Load{Workers: maxError}).isWithin(l.capacity.Scale(l.tuning.MaxPeakLoad)) &&
+		l.isBacklogInTime(firstWindows) && mustLoad.isWithin(l.capacity.Scale(l.tuning.PromisedLoad))
 }
 
 // isPromised reports whether P4 covers the load of sums. An allowance for errors would make it an overload on a small cluster.
@@ -201,7 +189,7 @@ func (l *Ledger) isPromised(sums Sums) bool {
 		}
 		offered = offered.Add(sums.Reserved)
 	}
-	return offered.isWithin(l.capacity.Scale(promisedLoad)) && l.isBacklogInTime(Load{})
+	return offered.isWithin(l.capacity.Scale(l.tuning.PromisedLoad)) && l.isBacklogInTime(Load{})
 }
 
 // isBacklogInTime reports whether the recent must work and addedWork are no burst overload.
@@ -211,7 +199,7 @@ func (l *Ledger) isBacklogInTime(addedWork Load) bool {
 }
 
 func (l *Ledger) estimateError() (slots float64) {
-	return errorSessionCount * float64(l.conditions.SegmentCost) / float64(segment.Duration)
+	return l.tuning.ErrorSessionCount * float64(l.conditions.SegmentCost) / float64(segment.Duration)
 }
 
 func (l *Ledger) isWithinCapacity(sustained Load) bool {
@@ -232,7 +220,7 @@ func (l *Ledger) ComputeFreeCapacity() Load {
 	if l.briefTicks > 0 && !l.isLoadUnknown {
 		return l.computeCapacityForBriefSessions()
 	}
-	hasIdleSlots := float64(l.conditions.IdleSlotCount) > (1-targetUtilization)*l.capacity[Workers]
+	hasIdleSlots := float64(l.conditions.IdleSlotCount) > (1-l.tuning.TargetUtilization)*l.capacity[Workers]
 	if l.isLoadUnknown || l.isAnySchedulerLagging() && !hasIdleSlots {
 		return Load{}
 	}
@@ -253,8 +241,8 @@ func (l *Ledger) sumUsed() Load {
 
 // computeLimit returns the capacity for sustained charges under overload.
 func (l *Ledger) computeLimit() Load {
-	limit := l.capacity.Scale(targetUtilization).subtract(l.computeSeekLoad())
-	limit[Workers] = min(limit[Workers], l.capacity[Workers]-min(l.estimateError(), maxErrorShare*l.capacity[Workers]))
+	limit := l.capacity.Scale(l.tuning.TargetUtilization).subtract(l.computeSeekLoad())
+	limit[Workers] = min(limit[Workers], l.capacity[Workers]-min(l.estimateError(), l.tuning.MaxErrorShare*l.capacity[Workers]))
 	return limit
 }
 

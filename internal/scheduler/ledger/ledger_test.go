@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -13,7 +12,10 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 )
+
+var defaults = tuning.NewDefault()
 
 type testSession struct {
 	*Account
@@ -37,7 +39,7 @@ type testCluster struct {
 func newTestCluster(schedulerCount int, slotCount float64) *testCluster {
 	c := &testCluster{capacity: Load{Workers: slotCount, Store: math.Inf(1)}}
 	for schedulerID := range uint64(schedulerCount) {
-		c.schedulers = append(c.schedulers, New(schedulerID))
+		c.schedulers = append(c.schedulers, New(schedulerID, defaults))
 	}
 	c.advanceTime(10 * time.Second)
 	return c
@@ -103,11 +105,7 @@ func TestSchedulersThatEachReachOtherWorkersAdmitEverybodyBelowCapacity(t *testi
 		return countAdmitted(sessions)
 	}
 	require.Equal(t, sessionCount, countAdmittedWith(slotCount))
-	var symptom error
-	if admittedCount := countAdmittedWith(slotCount / 2); admittedCount < sessionCount {
-		symptom = fmt.Errorf("%d of %d sessions are admitted on %d slots", admittedCount, sessionCount, slotCount)
-	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the number of waiting sessions", sessionCount-countAdmittedWith(slotCount/2), 0, 23)
 }
 
 func TestAPauseDoesNotEndTheOverloadOfASmallCluster(t *testing.T) {
@@ -149,7 +147,7 @@ func TestTheLoadOfASchedulerCountsUntilNoGatewayReachesIt(t *testing.T) {
 
 func TestARestartedSchedulerAdmitsNoWaitingSessionBeforeItKnowsTheAdmittedOnes(t *testing.T) {
 	c := newTestCluster(1, 10)
-	c.schedulers[0] = New(1)
+	c.schedulers[0] = New(1, defaults)
 	c.advanceTime(time.Second)
 	c.schedulers[0].AdoptState(NewAccount(&testSession{}, 0, 0), demand.Waiting)
 	sessions := c.startSessions(5, 0, 0)
@@ -175,7 +173,7 @@ func TestAClientThatOpensPlayersSlowlyYieldsDownToItsQuota(t *testing.T) {
 			c.startSessions(1, 1+clientHash, 0)
 		}
 		c.advanceTime(time.Second)
-		require.InDelta(t, ComputeClientQuota(13), countAdmitted(c.sessions[:30]), 1)
+		require.InDelta(t, c.schedulers[0].ComputeClientQuota(13), countAdmitted(c.sessions[:30]), 1)
 		require.Equal(t, 13, countAdmitted(c.sessions))
 	}
 }
@@ -251,7 +249,7 @@ func TestTheStoreIsACapacity(t *testing.T) {
 }
 
 func TestOutputFollowsTheRateOfTheStore(t *testing.T) {
-	scheduler := New(0)
+	scheduler := New(0, defaults)
 	for _, storeRate := range []float64{1000, 100} {
 		var byteCount float64
 		for range time.Minute / claim.TickInterval {

@@ -27,6 +27,6 @@ func TestLossOfStoreCapacitySuspendsSessionsAsSoonAsUrgentOutputIsBlocked(t *tes
 	require.Equal(t, sessionCount, countAdmitted(sessions), "the store may recover while the viewers play their ready segments")
 	c.schedulers[0].RecordOutput(3 * storeRate)
 	advanceSaturatedStore(time.Second)
-	require.InDelta(t, targetUtilization*storeRate, countAdmitted(sessions), 2)
+	require.InDelta(t, defaults.TargetUtilization*storeRate, countAdmitted(sessions), 2)
 	require.Equal(t, storeRate/2, countAdmitted(sessions[:storeRate/2]), "the earliest sessions must stay admitted")
 }

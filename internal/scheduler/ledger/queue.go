@@ -29,7 +29,7 @@ func (l *Ledger) admitWaitingAccounts() {
 
 // findNextAccount returns the first waiting account that fits into free or may block the queue, or else the first of all.
 func (l *Ledger) findNextAccount(free Load) (next *Account, isEligible bool) {
-	limit := free.Max(l.capacity.Scale(maxBlockingShare))
+	limit := free.Max(l.capacity.Scale(l.tuning.MaxBlockingShare))
 	canBeNext := func(candidate *Account) bool { return candidate.charge.sumLoads().isWithin(limit) }
 	first := l.findFirstAccount(1, func(*Account) bool { return true })
 	if first == nil || canBeNext(first) || l.isIdle() {
@@ -55,7 +55,7 @@ func (l *Ledger) findFirstAccount(nodeCount int, isMatch func(*Account) bool) (f
 
 // isIdle reports whether a session is admitted even if it exceeds the whole capacity.
 func (l *Ledger) isIdle() bool {
-	return !l.isLoadUnknown && l.capacity[Workers] > 0 && l.findPeakUse().isWithin(l.capacity.Scale(1-targetUtilization))
+	return !l.isLoadUnknown && l.capacity[Workers] > 0 && l.findPeakUse().isWithin(l.capacity.Scale(1-l.tuning.TargetUtilization))
 }
 
 // isWithinShare divides free among the schedulers in proportion to their waiting sessions. It assumes that the others

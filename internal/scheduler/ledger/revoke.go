@@ -1,8 +1,5 @@
 package ledger
 
-// maxAdmittedLoad is the load from which sessions are suspended. Departures end a smaller excess with fewer stalls.
-const maxAdmittedLoad = 1.5
-
 // revokeProvisionalAdmissions corrects the start of an overload, which looks like a short peak.
 // A session that has no video yet loses nothing but time.
 func (l *Ledger) revokeProvisionalAdmissions() {
@@ -21,9 +18,9 @@ func (l *Ledger) suspendExcess(charged Load) {
 	switch l.excessTicks++; {
 	case l.excessTicks < holdTicks:
 		// An excess of the store is known while the viewers still play their ready segments. All would stall during a later hold.
-		exceedsStore := l.IsStoreSaturated() && charged[Store] > maxAdmittedLoad*l.capacity[Store]
+		exceedsStore := l.IsStoreSaturated() && charged[Store] > l.tuning.MaxAdmittedLoad*l.capacity[Store]
 		switch isLagging := l.isAnySchedulerLagging(); {
-		case l.capacity[Workers] == 0, charged.isWithin(l.capacity.Scale(maxAdmittedLoad)), !isLagging && !exceedsStore:
+		case l.capacity[Workers] == 0, charged.isWithin(l.capacity.Scale(l.tuning.MaxAdmittedLoad)), !isLagging && !exceedsStore:
 			l.excessTicks = 0
 		case !isLagging:
 			l.excessTicks = min(l.excessTicks, holdTicks-2) // The next Tick checks for a lag again.

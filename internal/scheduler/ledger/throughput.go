@@ -8,9 +8,6 @@ import (
 	"github.com/dimora/playhead/internal/claim"
 )
 
-// minKeptShare bounds one suspension, because the throughput is at its lowest just before it.
-const minKeptShare = 0.75
-
 // throughput is the scheduler's own capacity, in the unit of the charges for the Store. It is known only while the
 // scheduler is saturated. A delay would show a shortage too late, because look-ahead hides it for up to a minute.
 type throughput struct {
@@ -41,7 +38,7 @@ func (l *Ledger) MeasureThroughput(elapsed time.Duration, isSaturated bool, star
 	if t.excessTicks++; !isSaturated || spareRate >= 0 || !l.own.IsLagging {
 		t.excessTicks = 0
 	} else if t.excessTicks%holdTicks == 0 {
-		l.suspendAbove(l.own.Charged.Scale(max(t.bytesPerSecond.Mean/l.own.Charged[Store], minKeptShare)))
+		l.suspendAbove(l.own.Charged.Scale(max(t.bytesPerSecond.Mean/l.own.Charged[Store], l.tuning.MinKeptShare)))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/fake"
 	gatewayviewer "github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/scheduler/ledger"
+	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -17,6 +18,8 @@ type Config struct {
 	SchedulerCount int
 	// IsMustOnly makes viewers state no soon or background window.
 	IsMustOnly bool
+	// Tuning is dispatch.Config.Tuning.
+	Tuning *tuning.Tuning
 	// OnCharged, if set, receives the charges of all schedulers' admitted sessions, and the number of waiting ones, once a second.
 	OnCharged func(slots float64, waitingCount int64)
 }

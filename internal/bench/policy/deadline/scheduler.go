@@ -37,7 +37,7 @@ func newScheduler(c *cluster, index int, loop *simulator.Loop) *scheduler {
 		nameHash: segment.HashTitle(fmt.Sprintf("scheduler-%d", index)),
 	}
 	c.schedulerStartCount++
-	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.schedulerStartCount) * claimIDsPerScheduler}, s)
+	s.core = dispatch.New(dispatch.Config{FirstClaimID: claim.ID(c.schedulerStartCount) * claimIDsPerScheduler, Tuning: c.Tuning}, s)
 	s.RunEvery(computeTickPhase(index, c.SchedulerCount), claim.TickInterval, func() bool {
 		s.applyInput(func(now time.Duration) {
 			s.core.SetStoreCapacity(c.simulation.GetPublishCapacity())
