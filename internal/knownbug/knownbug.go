@@ -3,6 +3,11 @@
 // A test checks its set-up as usual, so that a failed set-up fails it, and passes only the symptom of its bug to this package.
 package knownbug
 
+import (
+	"cmp"
+	"fmt"
+)
+
 // Test is the part of *testing.T that reports a result.
 type Test interface {
 	Helper()
@@ -19,6 +24,20 @@ func Expect(t Test, symptom error) {
 		return
 	}
 	Report(t, symptom)
+}
+
+// ExpectExcess is Expect for a quantity that exceeds its promised value. It fails the test above upperBound,
+// which is the figure at which the bug is known, so that it cannot become worse unnoticed.
+func ExpectExcess[Value cmp.Ordered](t Test, quantity string, measured, promised, upperBound Value) {
+	t.Helper()
+	switch {
+	case measured > upperBound:
+		t.Fatal(fmt.Sprintf("the known bug has become worse: %s is %v, expected at most %v", quantity, measured, upperBound))
+	case measured > promised:
+		Expect(t, fmt.Errorf("%s is %v, expected at most %v", quantity, measured, promised))
+	default:
+		Expect(t, nil)
+	}
 }
 
 // Report ends the test of a bug that depends on timing. It skips the test if symptom is not nil, and passes it otherwise.

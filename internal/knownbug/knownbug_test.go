@@ -33,3 +33,11 @@ func TestOnlyADeterministicBugThatDoesNotShowFailsItsTest(t *testing.T) {
 		require.Equal(t, test.expected, recorder.result, "case %d", index)
 	}
 }
+
+func TestAnExcessIsExpectedOnlyUpToItsUpperBound(t *testing.T) {
+	for lateCount, expected := range []string{"failed", "skipped", "skipped", "failed"} {
+		var recorder resultRecorder
+		knownbug.ExpectExcess(&recorder, "the late count", lateCount, 0, 2)
+		require.Equal(t, expected, recorder.result, "late count %d", lateCount)
+	}
+}

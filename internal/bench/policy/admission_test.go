@@ -286,7 +286,7 @@ func TestFastArrivalsAreNotLateOnASmallClusterWithPreroll(t *testing.T) {
 			lines = append(lines, createSession(index, 15+3*float64(index), 100, index, 0)...)
 		}
 		config.Trace = buildTrace(t, lines)
-		require.NoError(t, findLateWaits(t, config), "%d workers", workerCount)
+		require.Zero(t, countLateWaits(t, config), "%d workers", workerCount)
 	}
 }
 

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,25 +13,25 @@ import (
 func TestNoSegmentIsLateOnFourWorkers(t *testing.T) {
 	t.Parallel()
 	generated := workload.Config{Name: "scatter", Duration: 2 * time.Minute}
-	knownbug.Expect(t, findLateWaits(t, buildResidentConfigs(t, generated, 4, 0.89, 2*time.Second)...))
+	expectLateWaits(t, 3, buildResidentConfigs(t, generated, 4, 0.89, 2*time.Second)...)
 }
 
 func TestNoSegmentIsLateJustBelowCapacity(t *testing.T) {
 	t.Parallel()
 	generated := workload.Config{Name: "scatter", Duration: 150 * time.Second}
-	knownbug.Expect(t, findLateWaits(t, buildResidentConfigs(t, generated, 100, 0.89, 2*time.Second)...))
+	expectLateWaits(t, 12, buildResidentConfigs(t, generated, 100, 0.89, 2*time.Second)...)
 }
 
 func TestOverloadOfThreeWorkersDoesNotStallPlayingViewers(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ {
+	var stallingCount int
+	for seed := uint64(1); seed <= 12; seed++ {
 		config, _ := buildCheckedConfig(t, 3, 2)
 		require.NoError(t, config.ApplyHardware("ffmpeg"))
 		fitWorkload(t, &config, workload.Config{Name: "arrivals", Duration: 4 * time.Minute, Seed: seed}, 1.5)
-		if ratio := simulate(t, config).RebufferRatio; ratio > 0.01 {
-			symptom = fmt.Errorf("viewers rebuffer %.2f%% with seed %d", 100*ratio, seed)
+		if simulate(t, config).RebufferRatio > 0.01 {
+			stallingCount++
 		}
 	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the number of traces that rebuffer over 1%", stallingCount, 0, 5)
 }

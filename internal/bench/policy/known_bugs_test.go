@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,16 +11,19 @@ import (
 	"github.com/dimora/playhead/internal/knownbug"
 )
 
-// findLateWaits returns an error for the first simulation of configs that has a late wait below 90% load.
-func findLateWaits(t *testing.T, configs ...simulator.Config) error {
+// countLateWaits sums the scored late waits of configs, whose load must be below 90%.
+func countLateWaits(t *testing.T, configs ...simulator.Config) (lateCount int64) {
 	for _, config := range configs {
 		result := simulate(t, config)
 		require.Less(t, result.PeakLoad, 0.9)
-		if result.MustLateCount > 0 {
-			return fmt.Errorf("%d must waits are late, the longest with %.2f s", result.MustLateCount, result.MustWait.Max)
-		}
+		lateCount += result.MustLateCount
 	}
-	return nil
+	return lateCount
+}
+
+func expectLateWaits(t *testing.T, upperBound int64, configs ...simulator.Config) {
+	t.Helper()
+	knownbug.ExpectExcess(t, "the number of late waits", countLateWaits(t, configs...), 0, upperBound)
 }
 
 func TestNoSegmentOfASlowTitleIsLateBelowCapacity(t *testing.T) {
@@ -31,7 +33,7 @@ func TestNoSegmentOfASlowTitleIsLateBelowCapacity(t *testing.T) {
 		config, _ := buildShape(t, seed, 0.1)
 		configs = append(configs, config)
 	}
-	knownbug.Expect(t, findLateWaits(t, configs...))
+	expectLateWaits(t, 13, configs...)
 }
 
 func TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity(t *testing.T) {
@@ -39,7 +41,7 @@ func TestNoSegmentOfAStockPlayerWithoutCMCDIsLateBelowCapacity(t *testing.T) {
 	config := buildConfig(t, nil, Config{Name: Deadline, SchedulerCount: 2}, 100)
 	fitWorkload(t, &config, workload.Config{Name: "scatter", Duration: 200 * time.Second, Seed: 41}, 0.89)
 	config.Player.IsStock = true
-	knownbug.Expect(t, findLateWaits(t, config))
+	expectLateWaits(t, 1323, config)
 }
 
 // buildResidentConfigs returns a configuration for each of three seeds, on the model of real single-core workers.
@@ -60,32 +62,26 @@ var scatterForAMinute = workload.Config{Name: "scatter", Duration: time.Minute}
 
 func TestNoSegmentOfALongGOPIsLateBelowCapacity(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, findLateWaits(t, buildResidentConfigs(t, scatterForAMinute, 100, 0.7, 8*time.Second)...))
+	expectLateWaits(t, 8, buildResidentConfigs(t, scatterForAMinute, 100, 0.7, 8*time.Second)...)
 }
 
 func TestNoSegmentIsLateWhileAllViewersArrive(t *testing.T) {
 	t.Parallel()
-	var symptom error
+	var lateCount int64
 	for _, config := range buildResidentConfigs(t, scatterForAMinute, 100, 0.89, 2*time.Second) {
-		if lateCount := simulate(t, config).UnscoredLateCount; lateCount > 0 {
-			symptom = fmt.Errorf("%d must waits of the first seconds are late", lateCount)
-			break
-		}
+		lateCount += simulate(t, config).UnscoredLateCount
 	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the number of late waits in the first seconds", lateCount, 0, 1)
 }
 
 func TestAnAdmittedPeakThatLastsDoesNotStallPlayingViewers(t *testing.T) {
 	t.Parallel()
-	var symptom error
+	var highestRatio float64
 	generated := workload.Config{Name: "linear-arrivals", Duration: 150 * time.Second}
 	for _, config := range buildResidentConfigs(t, generated, 50, 1.09, 2*time.Second) {
-		if result := simulate(t, config); result.RebufferRatio > 0.001 {
-			symptom = fmt.Errorf("%d must waits are late, and viewers rebuffer %.2f%%", result.MustLateCount, 100*result.RebufferRatio)
-			break
-		}
+		highestRatio = max(highestRatio, simulate(t, config).RebufferRatio)
 	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the highest rebuffer ratio", highestRatio, 0.001, 0.009)
 }
 
 func TestALatePauseOfOneOfTwoWorkersMakesNoSegmentLate(t *testing.T) {
@@ -94,7 +90,7 @@ func TestALatePauseOfOneOfTwoWorkersMakesNoSegmentLate(t *testing.T) {
 		`{"at_s": 2, "viewer": 1, "title": "synthetic-9", "position_s": 7.5, "rendition": "1080p", "rate": 0.25}
 		{"at_s": 12, "viewer": 1}`)
 	config := buildConfig(t, replayed, Config{Name: Deadline, SchedulerCount: 1}, 2)
-	require.NoError(t, findLateWaits(t, config))
+	require.Zero(t, countLateWaits(t, config))
 	config.Faults = []simulator.Fault{{Kind: simulator.FaultPause, Share: 0.5, At: 3500 * time.Millisecond, Duration: time.Minute}}
-	knownbug.Expect(t, findLateWaits(t, config))
+	knownbug.ExpectExcess(t, "the longest wait in seconds", simulate(t, config).MustWait.Max, 3, 3.75)
 }

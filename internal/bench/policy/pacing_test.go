@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,11 +57,7 @@ func TestAFastViewerKeepsItsAdmissionThroughAShortPause(t *testing.T) {
 
 func TestAFastViewerKeepsItsAdmissionThroughALongPause(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	if ratio := simulatePauseOfFastViewers(t, 45).RebufferRatio; ratio > 0.01 {
-		symptom = fmt.Errorf("the viewers who paused rebuffer %.1f%%, expected at most 1%%", 100*ratio)
-	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the rebuffer ratio after the pause", simulatePauseOfFastViewers(t, 45).RebufferRatio, 0.01, 0.24)
 }
 
 // simulatePauseOfFastViewers scores four viewers at rate 2, who pause for pauseSeconds while newcomers wait.

@@ -1,7 +1,6 @@
 package sessions
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +11,7 @@ import (
 
 func TestASurgeSuspendsNoStartedSession(t *testing.T) {
 	const capacity, arrivalsPerSample = 1000, 400
-	var symptom error
+	var maxSuspendedCount int
 	synctest.Test(t, func(*testing.T) {
 		table, delay := NewTable(demandSet{}), time.Duration(0)
 		for sample := range uint64(100) {
@@ -21,10 +20,9 @@ func TestASurgeSuspendsNoStartedSession(t *testing.T) {
 			}
 			startedCount := table.starts.grants.Len()
 			delay = max(delay+ramp.UpdateInterval*time.Duration(startedCount-capacity)/capacity, 0)
-			if addSamples(table, ramp.UpdateInterval, delay, 0); table.starts.grants.Len() < startedCount {
-				symptom = fmt.Errorf("%d of %d started sessions were suspended", startedCount-table.starts.grants.Len(), startedCount)
-			}
+			addSamples(table, ramp.UpdateInterval, delay, 0)
+			maxSuspendedCount = max(maxSuspendedCount, startedCount-table.starts.grants.Len())
 		}
 	})
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the number of sessions that are suspended at once", maxSuspendedCount, 0, 160)
 }

@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -103,11 +102,7 @@ func TestAThirdWorkerIsInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
 }
 
 func TestAThirdWorkerFinishesALongEncodeInTimeWhenTwoHaveJustLostTheSource(t *testing.T) {
-	var symptom error
-	if wait := measureWaitForThirdWorker(t, time.Second); wait > demand.MustDeadline {
-		symptom = fmt.Errorf("the segment is ready after %v, expected at most %v", wait, demand.MustDeadline)
-	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the wait", measureWaitForThirdWorker(t, time.Second), demand.MustDeadline, 3700*time.Millisecond)
 }
 
 // measureWaitForThirdWorker returns the time until a segment is ready whose claim and hedge stall on workers 1 and 2.

@@ -3,6 +3,7 @@ package slots_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
@@ -20,10 +21,5 @@ func TestManyStalledTitlesDelayNoOtherTitle(t *testing.T) {
 			h.advanceWithAnswers(claim.TickInterval)
 		}
 	}
-	var symptom error
-	if delay := h.now - startTime; delay > demand.MustDeadline {
-		symptom = fmt.Errorf("%d stalled titles held the slot for %s, expected at most %s",
-			stalledTitleCount, delay, demand.MustDeadline)
-	}
-	knownbug.Expect(t, symptom)
+	knownbug.ExpectExcess(t, "the time for which stalled titles hold the slot", h.now-startTime, demand.MustDeadline, 8*time.Second)
 }
