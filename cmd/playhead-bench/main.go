@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newTraceCommand())
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newWarmCommand())
-	root.AddCommand(newLoadCommand(), newOriginalsCommand())
+	root.AddCommand(newLoadCommand(), newOriginalsCommand(), newEncodesCommand())
 	root.AddCommand(newMergeCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newCompareCommand())

@@ -1,4 +1,4 @@
-package originals
+package localrun
 
 import (
 	"cmp"
@@ -77,7 +77,7 @@ func (b *benchmark) replayTrace(ctx context.Context) (*Result, error) {
 	}
 	ended := make(chan error, 1)
 	measured, err := load.Run(ctx, load.Config{
-		Gateways: b.gateways, Trace: b.trace, PrefersOriginals: true, HashInterval: hashInterval, Logger: b.Logger,
+		Gateways: b.gateways, Trace: b.trace, PrefersOriginals: b.PeakLoad == 0, HashInterval: hashInterval, Logger: b.Logger,
 		OnStart: func(time.Time) { // The requests with which load completes its report do not count.
 			go func() { ended <- cmp.Or(wait.Sleep(ctx, b.trace.Duration), b.addCounters(ctx, result.counters, 1)) }()
 		},
@@ -118,6 +118,12 @@ func (r *Result) Print(output io.Writer) {
 	printRate("source_requests", getCounter(RoleTools, sourceRequestCount))
 	printRate("commits", getCounter(launcher.RoleStore, "playhead_store_publish_seconds"))
 	printRate("stored_bytes", getCounter(launcher.RoleStore, "playhead_store_shard_bytes"))
+	if r.Work != nil && r.PeakLoad > 0 {
+		printFigure("load", r.Load)
+		printFigure("peak_load", r.PeakLoad)
+		printFigure("slot_time_ratio", r.SlotTimeRatio)
+	}
+	printFigure("cold_must_wait_p99_s", r.ColdMustWait.P99)
 	printFigure("cold_seek_wait_p50_s", r.ColdSeekWait.P50)
 	printFigure("cold_seek_wait_p99_s", r.ColdSeekWait.P99)
 	printFigure("rebuffer_percent", 100*r.RebufferRatio)

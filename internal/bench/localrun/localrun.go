@@ -1,5 +1,5 @@
-// Package originals measures what each role of a local cluster spends on cold originals.
-package originals
+// Package localrun plays cold titles on a cluster with pinned cores, and measures the waits and what each role spends.
+package localrun
 
 import (
 	"cmp"
@@ -32,8 +32,12 @@ type Config struct {
 	UpArguments []string
 	// Directory is empty, and takes the archive, the store and the logs.
 	Directory string
-	// ClipPath is looped to a title of TitleDuration. If it is empty, the clip is generated.
-	ClipPath      string
+	// PeakLoad is 0 to play originals. Otherwise viewers play encodes, and their number follows from it.
+	PeakLoad float64
+	// CalibrationPath, if set, keeps the encode costs, so that later runs play the same trace.
+	CalibrationPath string
+	// Each of ClipPaths is looped to a title of TitleDuration. Without any, the clips are generated.
+	ClipPaths     []string
 	TitleDuration time.Duration
 	// Format is one of Formats, and Preparation one of Preparations.
 	Format, Preparation string
@@ -52,6 +56,7 @@ type Config struct {
 // benchmark is the state of a run.
 type benchmark struct {
 	Config
+	clips []clip
 	trace *trace.Trace
 	// source is the SOURCE of the cluster, and serverURL is that of its object server.
 	source    string
@@ -133,6 +138,9 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 		b.source, "--identity", b.getPath("source.key"), "--segment-keys", b.getPath("segment.keys"), "--restart=false",
 		fmt.Sprint("--workers=", b.CoreCounts[launcher.RoleWorker]), fmt.Sprint("--gateways=", b.GatewayCount),
 		"--worker-slots=1", "--encode-threads=1", "--schedulers=1",
+	}
+	if b.PeakLoad > 0 {
+		arguments = append(arguments, "--original-max-bitrate=0")
 	}
 	var token string
 	if b.IsSecure {

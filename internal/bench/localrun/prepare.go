@@ -1,4 +1,4 @@
-package originals
+package localrun
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +22,7 @@ import (
 
 const copyConcurrency = 64
 
-// Preparations lists the values of Config.Preparation. "copy" indexes one title, and stores the result under the names of all.
+// Preparations lists the values of Config.Preparation. "copy" indexes one title of each content, and stores the result for all.
 var Preparations = []string{"copy", "index", "probe", "none"}
 
 func (b *benchmark) prepareTitles(ctx context.Context) error {
@@ -34,18 +35,32 @@ func (b *benchmark) prepareTitles(ctx context.Context) error {
 	case "index":
 		return b.indexTitles(ctx, titles)
 	case "copy":
-		if err := b.indexTitles(ctx, titles[:1]); err != nil {
-			return err
-		} else if err := b.copyIndex(ctx, titles[0].ID, titles[1:]); err != nil {
-			return err
+		var group errgroup.Group
+		for index := range b.clips {
+			copies := slices.DeleteFunc(slices.Clone(titles), func(title *trace.Title) bool {
+				return !strings.Contains(title.ID, b.formatPlainName(index))
+			})
+			if len(copies) > 0 {
+				group.Go(func() error { return b.indexCopies(ctx, copies) })
+			}
 		}
-		last, err := b.gateways.ListClients()[0].GetTitle(ctx, titles[len(titles)-1].ID)
-		if err == nil && (!last.IsIndexed || last.Original == nil) {
-			err = fmt.Errorf("title %s is not indexed or has no original", last.Name)
-		}
-		return err
+		return group.Wait()
 	}
 	return nil
+}
+
+// indexCopies indexes the first of titles, which have one content, and stores the result for the others.
+func (b *benchmark) indexCopies(ctx context.Context, titles []*trace.Title) error {
+	if err := b.indexTitles(ctx, titles[:1]); err != nil {
+		return err
+	} else if err := b.copyIndex(ctx, titles[0].ID, titles[1:]); err != nil {
+		return err
+	}
+	last, err := b.gateways.ListClients()[0].GetTitle(ctx, titles[len(titles)-1].ID)
+	if err == nil && (!last.IsIndexed || last.Original == nil && b.PeakLoad == 0) {
+		err = fmt.Errorf("title %s is not indexed or has no original", last.Name)
+	}
+	return err
 }
 
 func forEachTitle(ctx context.Context, titles []*trace.Title, concurrency int, visit func(context.Context, string) error) error {
@@ -122,7 +137,7 @@ func moveManifest(manifest segment.Manifest, name, revision string) *segment.Man
 	origin := &manifest.Origin
 	origin.Revision, origin.EndChunks = revision, slices.Clone(origin.EndChunks)
 	for index, chunkName := range origin.EndChunks {
-		origin.EndChunks[index] = path.Join(path.Dir(name), plainName, path.Base(chunkName))
+		origin.EndChunks[index] = path.Join(strings.TrimSuffix(name, Formats["chunks"]), path.Base(chunkName))
 	}
 	return &manifest
 }
