@@ -74,6 +74,8 @@ paths:
         - $ref: "#/components/parameters/min_height"
         - $ref: "#/components/parameters/max_height"
         - $ref: "#/components/parameters/first_height"
+        - $ref: "#/components/parameters/max_bitrate"
+        - $ref: "#/components/parameters/audio"
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: {$ref: "#/components/responses/Problem"}
@@ -88,6 +90,8 @@ paths:
         - $ref: "#/components/parameters/min_height"
         - $ref: "#/components/parameters/max_height"
         - $ref: "#/components/parameters/first_height"
+        - $ref: "#/components/parameters/max_bitrate"
+        - $ref: "#/components/parameters/audio"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/encoded.m3u8:
@@ -100,6 +104,8 @@ paths:
         - $ref: "#/components/parameters/min_height"
         - $ref: "#/components/parameters/max_height"
         - $ref: "#/components/parameters/first_height"
+        - $ref: "#/components/parameters/max_bitrate"
+        - $ref: "#/components/parameters/audio"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/all.m3u8:
@@ -112,6 +118,8 @@ paths:
         - $ref: "#/components/parameters/min_height"
         - $ref: "#/components/parameters/max_height"
         - $ref: "#/components/parameters/first_height"
+        - $ref: "#/components/parameters/max_bitrate"
+        - $ref: "#/components/parameters/audio"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/{version}/{track}/playlist.m3u8:
@@ -264,6 +272,9 @@ components:
     max_height: {name: max_height, in: query, description: Omits higher variants., schema: {$ref: "#/components/schemas/Height"}}
     first_height:
       {name: first_height, in: query, description: Lists the nearest variant first., schema: {$ref: "#/components/schemas/Height"}}
+    max_bitrate:
+      {name: max_bitrate, in: query, description: Omits video with a higher peak in bit/s., schema: {type: integer, minimum: 1}}
+    audio: {name: audio, in: query, description: Omits the fallback of copied audio., schema: {type: string, enum: [original]}}
     session_id: {name: session_id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
 
   responses:
@@ -402,9 +413,10 @@ components:
         original:
           description: The source's own video, cut at its keyframes. Absent if the video must be encoded.
           type: object
-          required: [name, playlist_url, segment_count, segment_url_template, audio_tracks]
+          required: [name, codecs, playlist_url, segment_count, segment_url_template, audio_tracks]
           properties:
             name: {type: string, enum: [original]}
+            codecs: {type: string, description: The RFC 6381 codec of the video. A client that lacks it must play a rendition.}
             playlist_url: {type: string, description: A multivariant playlist. Its media playlist has the times of the segments.}
             segment_count: {type: integer}
             segment_url_template: {type: string, pattern: '^/.*\{index\}'}

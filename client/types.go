@@ -56,6 +56,8 @@ type Title struct {
 // the source's keyframes, and their durations are in its media playlist.
 type Original struct {
 	Track
+	// Codecs is the RFC 6381 codec of the video. A client that cannot decode it must play a rendition.
+	Codecs string `json:"codecs"`
 	// PlaylistURL locates a multivariant playlist without the encoded renditions.
 	PlaylistURL string `json:"playlist_url"`
 	// AudioTracks is Title.AudioTracks, with each track that needs no encode replaced by its copy.

@@ -77,6 +77,16 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		{Name: "slides.mp4", FrameRate: 2, clip: mediatest.Clip{GOPFrames: 80, X264Parameters: "bframes=0"}},
 		{Name: "container-709.mkv", clip: mediatest.Clip{Filter: "colormatrix=bt601:bt709,setparams=colorspace=unknown"},
 			muxerOptions: "-colorspace bt709"},
+		{Name: "vp9.webm", muxerOptions: vp9Options + "-colorspace smpte170m -g 24 -c:a libopus"},
+		{Name: "vp9-anamorphic.mp4", AspectRatio: 1,
+			muxerOptions: vp9Options + "-colorspace smpte170m -g 24 -pix_fmt yuv420p10le -aspect 1 -ac 6"},
+		{Name: "av1.mkv", muxerOptions: av1Options + "-g 24 -c:a libopus -ac 6"},
+		{Name: "av1-709.mp4", clip: mediatest.Clip{Filter: "colormatrix=bt601:bt709"},
+			muxerOptions: av1Options + "-g 24 -colorspace bt709 -aspect 1", AspectRatio: 1},
+		{Name: "hevc.mp4", muxerOptions: hevcOptions + "-colorspace smpte170m -g 24"},
+		{Name: "hevc-anamorphic.mkv", AspectRatio: 1,
+			muxerOptions: hevcOptions + "-colorspace smpte170m -g 24 -pix_fmt yuv420p10le -aspect 1"},
+		{Name: "indexed.ts"},
 	}, writeSampleArchive(t)
 	for _, title := range titles {
 		title.writeSource(t, archive.getPath(strings.Replace(title.Name, "inherited-pps.playhead", "clear.mp4", 1)))
@@ -86,6 +96,7 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 	encoded, err := json.Marshal(titles)
 	require.NoError(t, err)
 	gatewayURL := startCluster(t, archive.getPath(""), "--identity", archive.identityFile).Gateways[0]
+	runProgram(t, playheadPath, "index", "--gateway", gatewayURL, "indexed.ts")
 	require.NoError(t, newBrowserTest(t, "formats", gatewayURL, "TITLES="+string(encoded)).Run())
 
 	for userAgent, expectedTrack := range map[string]string{

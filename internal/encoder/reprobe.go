@@ -10,8 +10,11 @@ import (
 
 // Reprober is an Encoder whose probe depends on its settings, or has segment.Manifest.EncoderData.
 type Reprober interface {
-	// AdoptSettings returns an encoder whose probes have the settings with which stored was probed. It needs no Close.
+	// AdoptSettings returns an encoder whose probes have the settings with which stored was probed,
+	// but can add copied tracks. It needs no Close.
 	AdoptSettings(stored *segment.Manifest) Encoder
+	// ExcludeUnreplaceableCopies returns an encoder whose probes plan no track that can fail with media.ErrUnreplaceable.
+	ExcludeUnreplaceableCopies() Encoder
 	// CompareOutput fails with segment.ErrSuperseded unless probe, a result of AdoptSettings, gives the output of job.Manifest.
 	// If only subtitle files differ, it gives probe the stored ones. It uses only Title, File, Manifest and LoadIndexPage.
 	CompareOutput(ctx context.Context, job Job, probe *Probe) error

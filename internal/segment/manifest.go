@@ -66,6 +66,8 @@ type TrackInfo struct {
 	// PeakBitsPerSecond and IsMono are set only for tracks that hold the source's packets.
 	PeakBitsPerSecond int  `json:"peak_bits_per_second,omitempty"`
 	IsMono            bool `json:"is_mono,omitempty"`
+	// SurroundChannelCount is set for copied audio with more than two channels.
+	SurroundChannelCount int `json:"surround_channel_count,omitempty"`
 	// Starts is nil for a track on the grid.
 	Starts StartTimes `json:"start_intervals_us,omitempty"`
 	// InitSegment is the fMP4 initialization segment, if the track has one.

@@ -1,5 +1,10 @@
 package segment
 
+import (
+	"slices"
+	"strings"
+)
+
 // Original describes the tracks of a title that are copied from the source instead of encoded.
 type Original struct {
 	// Tracks is empty, or lists TrackOriginal and then the audio tracks that can be copied.
@@ -18,6 +23,24 @@ type Original struct {
 // MaxUnalignedDuration is the longest segment of TrackOriginal that one playlist can offer beside segments on the grid.
 // A longer one that overlaps the playhead after a switch freezes the picture: see journal/originals.md.
 const MaxUnalignedDuration = Duration * 5 / 4
+
+// NeedsFallback reports whether some players cannot decode the track. All decode H.264, and AAC with up to two channels.
+func (t *TrackInfo) NeedsFallback() bool {
+	name, _, _ := strings.Cut(t.Codec, ".")
+	return slices.Contains([]string{"hvc1", "vp09", "av01", "opus"}, name) || t.SurroundChannelCount > 0
+}
+
+// OmitAddedCopies returns m without the copied tracks that stored, an earlier manifest of its version, lacks.
+// A version can gain those, because they change no other track.
+func (m *Manifest) OmitAddedCopies(stored *Manifest) *Manifest {
+	m = new(*m)
+	m.Original.Tracks = slices.DeleteFunc(slices.Clone(m.Original.Tracks),
+		func(info TrackInfo) bool { return stored.FindTrack(info.Track) == nil })
+	if len(m.Original.Tracks) == 0 {
+		m.Original.IsStandalone, m.Original.IsRotated = false, false
+	}
+	return m
+}
 
 // PreferCopy returns the copied form of an audio track if the title has one, and otherwise track.
 func (m *Manifest) PreferCopy(track Track) Track {

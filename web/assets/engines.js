@@ -70,16 +70,21 @@ function createHlsEngine(HlsPlayer, video, options) {
   const repeatedFragments = new WeakSet();
   let hasOffer = Boolean(options.offeredRendition);
   hls.on(Events.MANIFEST_PARSED, () => {
-    const level = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
+    // hls.js adapts only within a codec set, so it would never return to an original that is not H.264.
+    for (const level of hls.levels) Object.assign(level, { codecSet: level.codecSet.replace(/^(hvc1|vp09|av01)/, "avc1") });
+    const index = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
     if (start.subtitles === NO_SUBTITLES) hls.subtitleTrack = -1;
-    if (level >= 0) hls.loadLevel = hls.startLevel = level;
+    if (index >= 0) hls.loadLevel = hls.startLevel = index;
   });
   for (const event of [Events.LEVEL_SWITCHING, Events.LEVEL_SWITCHED]) hls.on(event, () => onTrackChange("rendition"));
   hls.on(Events.AUDIO_TRACK_SWITCHING, () => onTrackChange("audio"));
   hls.on(Events.SUBTITLE_TRACK_SWITCH, () => onTrackChange("subtitles"));
   hls.on(Events.ERROR, (_, data) => handleHlsError(hls, data, options));
-  // The menu also offers the renditions that the default playlist leaves out.
-  hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", "/all.m3u8?") : playlistUrl);
+  // The menu also offers the renditions that the default playlist leaves out. hls.js would prefer encoded stereo to copied surround.
+  const decodesAudio = title.original?.audio_tracks.every(({ codec }) =>
+    HlsPlayer.getMediaSource()?.isTypeSupported(`audio/mp4;codecs=${codec}`));
+  const completeName = decodesAudio ? "/all.m3u8?audio=original&" : "/all.m3u8?";
+  hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", completeName) : playlistUrl);
   hls.attachMedia(video);
   return {
     getTracks: () => switcher.getDemandedTracks(),

@@ -24,6 +24,7 @@ export interface Title extends TitleSummary {
 }
 
 export interface Track {
+  codec?: string;
   name: string;
   height?: number;
   display_name?: string;

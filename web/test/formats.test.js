@@ -76,6 +76,7 @@ function isExpectedColor(color) {
 describe("formats of originals", { concurrency: 4 }, () => {
   for (const title of titles) {
     for (const [player, browser] of /** @type {const} */ ([["hls.js", "Chromium"], ["Shaka", "Chromium"], ["hls.js", "Firefox"]])) {
+      if (title.Name.startsWith("hevc") && browser === "Chromium") continue; // It decodes HEVC only with a GPU.
       test(`${player} in ${browser} plays ${title.Name}`, async (testContext) => {
         const page = await (browser === "Firefox" ? createFirefoxPage : createPage)(testContext);
         // Firefox draws all video to a canvas as if it had limited range, a plain file too. Its screen is right.

@@ -9,7 +9,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
-	"github.com/dimora/playhead/internal/media/h264"
+	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -18,10 +18,9 @@ import (
 // planCopies adds the copied tracks to manifest, or the reasons that there are none.
 func (p *titleProbe) planCopies(ctx context.Context, manifest *segment.Manifest, limits remux.Limits) (err error) {
 	video, content := p.data.Description.Video, source.NewReader(source.LimitReadAhead(ctx, 0), p.file)
-	source := &remux.Source{
-		Content: content, Description: p.data.Description, Index: p.data.GetIndex(), LoadPage: p.pages.LoadPage, Pages: p.pages,
-		IsCached: video != nil && video.HasAllInheritedSets && p.isSmall() && p.file.NewSparseReader(ctx) != nil,
-	}
+	source := p.data.NewRemuxSource(content, p.pages.LoadPage)
+	source.Pages = p.pages
+	source.IsCached = video != nil && video.HasAllInheritedSets && p.isSmall() && p.file.NewSparseReader(ctx) != nil
 	p.data.Remux, err = remux.NewPlan(source, manifest, limits)
 	return err
 }
@@ -71,8 +70,9 @@ func (r *titleReader) remuxSegment(job encoder.Job) ([]byte, error) {
 	if video := r.Data.Description.Video; video.AwaitsAudit && !video.HasInBandSets {
 		r.gate.startScan(r.buildSeekNeed(encoder.ScanKeyframes, timeline.GetStart(index)), false) // It runs beside the first read.
 	}
+	stream := inheritance.NewByteStream(r.Data.Description.Video.Codec)
 	remuxSource.VisitPacket = func(packet []byte, offset int64, isFirst bool) {
-		if hasSets = hasSets || h264.NewParameterSets(nil).AddPacket(packet); isFirst {
+		if hasSets = hasSets || stream.SummarizePacket(packet, 0, isFirst).HasOtherSets(nil); isFirst {
 			r.inspectFirstKeyframe(packet, offset, timeline.GetStart(index))
 		}
 	}
@@ -84,7 +84,7 @@ func (r *titleReader) remuxSegment(job encoder.Job) ([]byte, error) {
 }
 
 func (r *titleReader) newRemuxSource() *remux.Source {
-	return &remux.Source{Content: r.Source, Description: r.Data.Description, Index: r.Data.GetIndex(), LoadPage: r.LoadPage}
+	return r.Data.NewRemuxSource(r.Source, r.LoadPage)
 }
 
 // encodeReplacement encodes segments of segment.TrackOriginal that play between its copied ones.

@@ -27,7 +27,7 @@ import (
 const irregularGOPOptions = mainOptions + " -g 999 -force_key_frames 0.2,1.1,1.9,4.9,6.3 -forced-idr 1 "
 
 func probeWithOriginal(t testing.TB, data []byte) *testTitle {
-	return probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond})
+	return probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: 8_000_000})
 }
 
 func probeWithLimits(t testing.TB, data []byte, limits remux.Limits) *testTitle {
@@ -192,10 +192,11 @@ func TestUnsuitableStreamsAreNotCopied(t *testing.T) {
 			"parameter sets change": {signal: signal{extension: "h264", options: "-bf 0"}, rewriteSource: appendOtherParameters},
 		},
 		firstAudioTrack.ToCopied(): {
-			"codec is ac3":   withOptions("-c:a ac3"),
-			"mono or stereo": withOptions("-ac 6"),
-			"not AAC-LC":     withOptions("-profile:a aac_main"),
-			"covers only":    {signal: signal{audioFilter: "atrim=end=6"}},
+			"codec is ac3":       withOptions("-c:a ac3"),
+			"configuration is 0": withOptions("-ac 6 -aac_pce 1"),
+			"multiple of 20 ms":  withOptions("-c:a libopus -ar 48000 -frame_duration 10"),
+			"not AAC-LC":         withOptions("-profile:a aac_main"),
+			"covers only":        {signal: signal{audioFilter: "atrim=end=6"}},
 		},
 	} {
 		for reason, testCase := range cases {

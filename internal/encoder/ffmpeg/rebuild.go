@@ -5,7 +5,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
-	"github.com/dimora/playhead/internal/media/remux"
 )
 
 // RebuildSegment implements encoder.Rebuilder.
@@ -15,6 +14,6 @@ func (e *Encoder) RebuildSegment(ctx context.Context, job encoder.Job, isStored 
 		return nil, err
 	}
 	title := reader.Open(markRemuxReads(ctx), job, data, e.logger)
-	source := remux.Source{Content: title.Source, Description: data.Description, Index: data.GetIndex(), LoadPage: title.LoadPage}
+	source := *data.NewRemuxSource(title.Source, title.LoadPage)
 	return data.Remux.RebuildSegment(source, job.Manifest, job.Manifest.FindTrack(job.Track), job.Segments.Start, isStored)
 }

@@ -12,18 +12,16 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/fmp4"
-	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // AdoptSettings implements encoder.Reprober.
 func (e *Encoder) AdoptSettings(stored *segment.Manifest) encoder.Encoder {
 	prober := *e
-	prober.usesBFrames, prober.copyLimits = false, remux.Limits{}
-	if len(stored.Original.Tracks) > 0 {
+	// A version without an original can gain one under the current limit.
+	prober.usesBFrames, prober.copyLimits.AudioBitsPerSecond = false, 0
+	if prober.copyLimits.KeepsGrid = !stored.Original.HasAlignedRenditions; len(stored.Original.Tracks) > 0 {
 		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
-	} else {
-		prober.copyLimits.VideoRefusal = stored.Original.Refusals[segment.TrackOriginal]
 	}
 	for _, track := range stored.Tracks {
 		if track.Track.Kind() == segment.KindVideo {
@@ -32,6 +30,13 @@ func (e *Encoder) AdoptSettings(stored *segment.Manifest) encoder.Encoder {
 			prober.copyLimits.AudioBitsPerSecond = max(prober.copyLimits.AudioBitsPerSecond, track.BitsPerSecond)
 		}
 	}
+	return &prober
+}
+
+// ExcludeUnreplaceableCopies implements encoder.Reprober.
+func (e *Encoder) ExcludeUnreplaceableCopies() encoder.Encoder {
+	prober := *e
+	prober.copyLimits.NeedsReplacements = true
 	return &prober
 }
 
@@ -46,8 +51,8 @@ func (e *Encoder) CompareOutput(ctx context.Context, job encoder.Job, probe *enc
 	if err := reader.CheckUnreadRanges(ctx, job.File, stored.UnreadRanges); err != nil {
 		return err
 	}
-	if len(job.Manifest.Original.Tracks) == 0 && stored.Remux != nil && probed.Remux != nil {
-		stored.Remux.Video = probed.Remux.Video // It holds what was planned before the refusal.
+	if stored.Remux != nil && probed.Remux != nil {
+		stored.Remux.AdoptAddedTracks(job.Manifest, probed.Remux)
 	}
 	if err := encoder.CompareFields(stored, probed); err != nil {
 		return err

@@ -20,7 +20,7 @@ func (title *testTitle) reprobeSource(t *testing.T) (encoder.Probe, error) {
 	probe, err := title.encoder.AdoptSettings(title.Manifest).Probe(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)
 	err = title.encoder.CompareOutput(t.Context(), title.newJob(segment.TrackManifest, 0, 1), &probe)
-	return probe, cmp.Or(err, encoder.CompareFields(title.Manifest, probe.Manifest))
+	return probe, cmp.Or(err, encoder.CompareFields(title.Manifest, probe.Manifest.OmitAddedCopies(title.Manifest)))
 }
 
 func TestOutputDoesNotDependOnTheSettingsOfTheSecondProbe(t *testing.T) {
@@ -39,8 +39,7 @@ func TestOutputDoesNotDependOnTheSettingsOfTheSecondProbe(t *testing.T) {
 		title.encoder.copyLimits, title.encoder.usesBFrames = allLimits[(index+2)%len(allLimits)], index%2 == 1
 		probe, err := title.reprobeSource(t)
 		require.NoError(t, err, limits)
-		require.Equal(t, title.Manifest.Original.Refusals[segment.TrackOriginal],
-			probe.Manifest.Original.Refusals[segment.TrackOriginal])
+		require.Equal(t, index != 1, probe.Manifest.FindTrack(segment.TrackOriginal) != nil, "either probe has allowed it")
 		title.editTitleData(t, func(data *reader.TitleData) { data.Description.Audio[1].DecoderDelay++ })
 		_, err = title.reprobeSource(t)
 		require.ErrorIs(t, err, segment.ErrSuperseded)

@@ -18,7 +18,8 @@ func computeOfferEnd(manifest *segment.Manifest, position time.Duration) time.Du
 func (s *server) findOffer(
 	title segment.TitleRef, manifest *segment.Manifest, stated segment.Track, position time.Duration,
 ) *client.Offer {
-	if manifest.FindTrack(segment.TrackOriginal) != nil {
+	// A client that can decode another original has had it from the start.
+	if original := manifest.FindTrack(segment.TrackOriginal); original != nil && !original.NeedsFallback() {
 		return &client.Offer{Rendition: segment.TrackOriginal.String(), Reason: client.OfferOriginal}
 	}
 	stated = stated.ToEncoded()

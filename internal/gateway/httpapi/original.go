@@ -42,6 +42,7 @@ func (s *server) describeOriginal(title segment.TitleRef, manifest *segment.Mani
 	}
 	original := &client.Original{
 		Track:       s.describeTrack(title, manifest, track, ""),
+		Codecs:      track.Codec,
 		PlaylistURL: "/v1/titles/" + title.ID + "/" + string(playlist.SelectOriginal),
 		AudioTracks: s.describeTracks(title, manifest, segment.KindAudio),
 	}

@@ -3,8 +3,10 @@ package httpapi
 import (
 	"cmp"
 	"crypto/rand"
+	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -21,7 +23,7 @@ import (
 const playerParameter = "player"
 
 func (s *server) getMultivariantPlaylist(c *call) error {
-	heights, err := parseHeights(c.query)
+	bounds, err := parseBounds(c.query, c.request.Header)
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), sessions.MintedPrefix+rand.Text()))); err != nil {
 		return err
 	}
@@ -40,7 +42,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
-	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, heights, title.Version,
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, bounds, title.Version,
 		s.View.GetLineage().GetLatest(), s.formatChildQuery(c))
 }
 
@@ -49,21 +51,43 @@ func ignoresRotation(userAgent string) bool {
 	return strings.Contains(userAgent, "Apple") && !strings.Contains(userAgent, "Chrome/")
 }
 
-func parseHeights(query url.Values) (heights playlist.Heights, _ error) {
+// nonAdaptivePlayers matches the players that ignore CODECS or never change the variant, and those that adapt only within
+// one codec, as ExoPlayer does. Televisions are included because none was tested: see journal/original-codecs.md.
+var nonAdaptivePlayers = regexp.MustCompile(
+	`Lavf|mpv|Kodi|VLC|GStreamer|ExoPlayer|AndroidXMedia|Dalvik|stagefright|Roku|Tizen|Web0S|HbbTV`)
+
+// isMediaElement recognizes the native HLS of Chromium, which stops at a change of codec. A proxy can remove some of these headers.
+func isMediaElement(header http.Header) bool {
+	return header.Get("Sec-Fetch-Dest") == "video" || header.Get("Range") != "" ||
+		strings.HasSuffix(header.Get("Accept-Encoding"), "*;q=0")
+}
+
+func parseBounds(query url.Values, header http.Header) (bounds playlist.Bounds, _ error) {
+	bounds.CannotAdapt = nonAdaptivePlayers.MatchString(header.Get("User-Agent")) || isMediaElement(header)
+	if text := query.Get("audio"); text != "" && text != "original" {
+		return bounds, problem.Errorf(codeInvalidRequest, "audio is %.40q, expected original", text)
+	}
+	bounds.DecodesCopiedAudio = query.Get("audio") != ""
+	if text := query.Get("max_bitrate"); text != "" {
+		value, err := strconv.ParseUint(text, 10, 62)
+		if bounds.MaxBitsPerSecond = int(value); err != nil || value == 0 {
+			return bounds, problem.Errorf(codeInvalidRequest, "max_bitrate is %.40q, expected bits per second, such as 20000000", text)
+		}
+	}
 	for name, height := range map[string]*int{
-		"min_height": &heights.Min, "max_height": &heights.Max, "first_height": &heights.First,
+		"min_height": &bounds.Min, "max_height": &bounds.Max, "first_height": &bounds.First,
 	} {
 		if text := query.Get(name); text != "" {
 			value, err := strconv.ParseUint(strings.TrimSuffix(strings.ToLower(text), "p"), 10, 16)
 			if *height = int(value); err != nil || value == 0 {
-				return heights, problem.Errorf(codeInvalidRequest, "%s is %.40q, expected a height such as 720 or 720p", name, text)
+				return bounds, problem.Errorf(codeInvalidRequest, "%s is %.40q, expected a height such as 720 or 720p", name, text)
 			}
 		}
 	}
-	if heights.Max > 0 && heights.Min > heights.Max {
-		return heights, problem.Errorf(codeInvalidRequest, "min_height is %d, expected at most max_height %d", heights.Min, heights.Max)
+	if bounds.Max > 0 && bounds.Min > bounds.Max {
+		return bounds, problem.Errorf(codeInvalidRequest, "min_height is %d, expected at most max_height %d", bounds.Min, bounds.Max)
 	}
-	return heights, nil
+	return bounds, nil
 }
 
 func (s *server) getMediaPlaylist(c *call) error {

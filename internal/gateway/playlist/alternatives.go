@@ -49,6 +49,42 @@ func ListAlternatives(manifest *segment.Manifest, kind segment.TrackKind) []Alte
 	return alternatives
 }
 
+// audioGroup holds one form of each audio track. All variants are listed with it, so that a switch does not interrupt the audio.
+type audioGroup struct {
+	id     string
+	tracks []Alternative
+}
+
+// getCodec returns the codec of all tracks, which is empty if there are none.
+func (g audioGroup) getCodec() string {
+	if len(g.tracks) == 0 {
+		return ""
+	}
+	return g.tracks[0].Codec
+}
+
+// listAudioGroups returns the group that every player decodes. If the original is among
+// variants, and has other copied audio with one codec, a group with those copies precedes it.
+func listAudioGroups(manifest *segment.Manifest, variants []segment.TrackInfo) []audioGroup {
+	common := audioGroup{id: "audio", tracks: ListAlternatives(manifest, segment.KindAudio)}
+	if !slices.ContainsFunc(variants, func(variant segment.TrackInfo) bool { return variant.Track.IsCopied() }) {
+		return []audioGroup{common}
+	}
+	copies := audioGroup{id: "original-audio", tracks: slices.Clone(common.tracks)}
+	needsFallback, hasOneCodec := false, true
+	for index, track := range common.tracks {
+		preferred := manifest.FindTrack(manifest.PreferCopy(track.Track))
+		if copies.tracks[index].TrackInfo = *preferred; !preferred.NeedsFallback() {
+			common.tracks[index].TrackInfo = *preferred
+		}
+		needsFallback, hasOneCodec = needsFallback || preferred.NeedsFallback(), hasOneCodec && preferred.Codec == copies.getCodec()
+	}
+	if needsFallback && hasOneCodec {
+		return []audioGroup{copies, common}
+	}
+	return []audioGroup{common}
+}
+
 // rankTrack orders tracks by how well they serve a viewer who states only a language.
 func rankTrack(track *segment.TrackInfo) int {
 	switch roles := track.Roles; {
@@ -64,8 +100,7 @@ func rankTrack(track *segment.TrackInfo) int {
 }
 
 // writeGroup writes one group of alternative renditions, and returns the attribute that refers to it.
-func writeGroup(output io.Writer, mediaType string, tracks []Alternative, formatURI func(segment.Track) string) string {
-	groupID := strings.ToLower(mediaType)
+func writeGroup(output io.Writer, mediaType, groupID string, tracks []Alternative, formatURI func(segment.Track) string) string {
 	isSelectorUsed := map[string]bool{}
 	hasDefault := false
 	for _, track := range tracks {
@@ -81,10 +116,10 @@ func writeGroup(output io.Writer, mediaType string, tracks []Alternative, format
 			fmt.Fprint(output, ",AUTOSELECT=YES")
 			isSelectorUsed[selector] = true
 		}
-		if track.IsMono {
+		if track.IsMono && !track.NeedsFallback() { // Players would prefer its stereo fallback.
 			fmt.Fprint(output, `,CHANNELS="1"`)
 		} else if track.Track.Kind() == segment.KindAudio {
-			fmt.Fprint(output, `,CHANNELS="2"`)
+			fmt.Fprintf(output, `,CHANNELS="%d"`, cmp.Or(track.SurroundChannelCount, 2))
 		}
 		fmt.Fprintf(output, ",URI=\"%s\"\n", formatURI(track.Track))
 	}

@@ -1,6 +1,10 @@
 package playlist
 
-import "github.com/dimora/playhead/internal/segment"
+import (
+	"slices"
+
+	"github.com/dimora/playhead/internal/segment"
+)
 
 // ListDefaultEncodes returns the encoded tracks from which the tracks of the default playlist are served.
 func ListDefaultEncodes(manifest *segment.Manifest) (tracks []segment.Track) {
@@ -10,10 +14,10 @@ func ListDefaultEncodes(manifest *segment.Manifest) (tracks []segment.Track) {
 			tracks = append(tracks, variant.Track.ToEncoded())
 		}
 	}
+	groups := listAudioGroups(manifest, variants)
 	for _, info := range manifest.Tracks {
-		isReplaced := len(variants) > 0 && variants[0].Track.IsCopied() && info.Track.Kind() == segment.KindAudio &&
-			manifest.PreferCopy(info.Track).IsCopied()
-		if info.Track.Kind() != segment.KindVideo && !isReplaced {
+		isListed := func(audio Alternative) bool { return audio.Track == info.Track }
+		if info.Track.Kind() == segment.KindSubtitles || slices.ContainsFunc(groups[len(groups)-1].tracks, isListed) {
 			tracks = append(tracks, info.Track)
 		}
 	}

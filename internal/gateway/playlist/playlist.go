@@ -46,48 +46,53 @@ func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.
 // WriteMultivariant writes the playlist that lists the selected tracks of one title
 // version. query is empty or starts with "?", and is URL-encoded.
 func WriteMultivariant(
-	writer io.Writer, manifest *segment.Manifest, selection Selection, heights Heights, version segment.Version, epoch segment.Epoch,
+	writer io.Writer, manifest *segment.Manifest, selection Selection, bounds Bounds, version segment.Version, epoch segment.Epoch,
 	query string,
 ) error {
 	output := bufio.NewWriter(writer)
 	fmt.Fprint(output, header)
-	variants, audioTracks := listBoundedVariants(manifest, selection, heights), ListAlternatives(manifest, segment.KindAudio)
-	// All variants share their audio, so that a switch between them does not interrupt it.
-	for offset, track := range audioTracks {
-		if len(variants) > 0 && variants[0].Track.IsCopied() {
-			audioTracks[offset].TrackInfo = *manifest.FindTrack(manifest.PreferCopy(track.Track))
-		}
-	}
 	formatURI := func(track segment.Track) string {
 		trackVersion := cmp.Or(manifest.FindTrack(track).Version, version)
 		return fmt.Sprintf("%s/%s/%s%s", trackVersion.FormatInEpoch(epoch), track, FileName, query)
 	}
-	audio := cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{})
+	variants := listBoundedVariants(manifest, selection, bounds)
+	audioGroups := listAudioGroups(manifest, variants)
+	if bounds.DecodesCopiedAudio || bounds.CannotAdapt && selection == SelectOriginal {
+		audioGroups = audioGroups[:1]
+	} else if bounds.CannotAdapt {
+		audioGroups = audioGroups[len(audioGroups)-1:]
+	}
+	// The groups declare the same bit rates, so that a player takes the first one that it can decode.
 	var audioPeak, audioAverage int
-	for _, track := range audioTracks {
-		audioPeak, audioAverage = max(audioPeak, computePeakBitrate(&track.TrackInfo)), max(audioAverage, track.BitsPerSecond)
+	attributes := make([]string, len(audioGroups))
+	for index, group := range audioGroups {
+		for _, track := range group.tracks {
+			audioPeak, audioAverage = max(audioPeak, computePeakBitrate(&track.TrackInfo)), max(audioAverage, track.BitsPerSecond)
+		}
+		if len(group.tracks) > 1 || len(group.tracks) == 1 && len(variants) > 0 {
+			attributes[index] = writeGroup(output, "AUDIO", group.id, group.tracks, formatURI)
+		}
 	}
-	var groups string
-	if len(audioTracks) > 1 || len(audioTracks) == 1 && len(variants) > 0 {
-		groups += writeGroup(output, "AUDIO", audioTracks, formatURI)
-	}
+	var subtitleAttribute string
 	if subtitles := ListAlternatives(manifest, segment.KindSubtitles); len(subtitles) > 0 {
-		groups += writeGroup(output, "SUBTITLES", subtitles, formatURI)
+		subtitleAttribute = writeGroup(output, "SUBTITLES", "subtitles", subtitles, formatURI)
 	}
 	if len(variants) == 0 {
-		variants = []segment.TrackInfo{{Track: audio.Track}}
+		variants = []segment.TrackInfo{{Track: cmp.Or(FindDefaultAudio(manifest), &segment.TrackInfo{}).Track}}
 	}
-	for _, variant := range variants {
-		fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
-			computePeakBitrate(&variant)+audioPeak, variant.BitsPerSecond+audioAverage)
-		if codecs := strings.Trim(variant.Codec+","+audio.Codec, ","); codecs != "" {
-			fmt.Fprintf(output, `,CODECS="%s"`, sanitizeText(codecs))
+	for index, group := range audioGroups {
+		for _, variant := range variants {
+			fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
+				computePeakBitrate(&variant)+audioPeak, variant.BitsPerSecond+audioAverage)
+			if codecs := strings.Trim(variant.Codec+","+group.getCodec(), ","); codecs != "" {
+				fmt.Fprintf(output, `,CODECS="%s"`, sanitizeText(codecs))
+			}
+			if variant.Width > 0 {
+				fmt.Fprintf(output, ",RESOLUTION=%dx%d,FRAME-RATE=%.3f,CLOSED-CAPTIONS=NONE",
+					variant.Width, variant.Height, float64(variant.FrameRate.Frames)/float64(variant.FrameRate.Seconds))
+			}
+			fmt.Fprintf(output, "%s%s\n%s\n", attributes[index], subtitleAttribute, formatURI(variant.Track))
 		}
-		if variant.Width > 0 {
-			fmt.Fprintf(output, ",RESOLUTION=%dx%d,FRAME-RATE=%.3f,CLOSED-CAPTIONS=NONE",
-				variant.Width, variant.Height, float64(variant.FrameRate.Frames)/float64(variant.FrameRate.Seconds))
-		}
-		fmt.Fprintf(output, "%s\n%s\n", groups, formatURI(variant.Track))
 	}
 	return output.Flush()
 }

@@ -31,7 +31,7 @@ func newAudio(ordinal uint8, label string) segment.TrackInfo {
 
 func formatMultivariant(t *testing.T, tracks ...segment.TrackInfo) string {
 	var output strings.Builder
-	require.NoError(t, WriteMultivariant(&output, &segment.Manifest{Tracks: tracks}, SelectDefault, Heights{}, 10, 0, "?q"))
+	require.NoError(t, WriteMultivariant(&output, &segment.Manifest{Tracks: tracks}, SelectDefault, Bounds{}, 10, 0, "?q"))
 	return strings.ReplaceAll(output.String(), "000000000000000a", "V")
 }
 
@@ -148,7 +148,7 @@ func TestOriginalDeclaresItsOwnBitRateAndThatOfItsLargestAudio(t *testing.T) {
 	}
 	for _, selection := range []Selection{SelectDefault, SelectAll, SelectOriginal} {
 		var output strings.Builder
-		require.NoError(t, WriteMultivariant(&output, manifest, selection, Heights{}, 10, 0, ""))
+		require.NoError(t, WriteMultivariant(&output, manifest, selection, Bounds{}, 10, 0, ""))
 		require.Regexp(t, `:BANDWIDTH=730000,AVERAGE-BANDWIDTH=630000,.*\n\w+/original/`, output.String())
 	}
 }

@@ -7,7 +7,7 @@ type Selection string
 
 // Without an original, each lists the encoded tracks.
 const (
-	// SelectDefault lists the original, and the renditions that need clearly less bandwidth.
+	// SelectDefault lists the original, and the renditions that need clearly less bandwidth, or all if it needs a fallback.
 	SelectDefault Selection = FileName
 	// SelectAll also lists the other renditions, for a player that chooses among them by name.
 	SelectAll      Selection = "all.m3u8"
@@ -31,13 +31,14 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	original = new(*original)
 	switch original.PeakBitsPerSecond = original.ComputeDeclaredPeak(); {
 	case selection == SelectOriginal,
-		manifest.Original.IsStandalone && original.PeakBitsPerSecond <= renditions[0].PeakBitsPerSecond:
+		manifest.Original.IsStandalone && !original.NeedsFallback() && original.PeakBitsPerSecond <= renditions[0].PeakBitsPerSecond:
 		return []segment.TrackInfo{*original}
 	case manifest.Original.HasAlignedRenditions:
 		for offset := range renditions {
 			renditions[offset].Track = renditions[offset].Track.ToAligned()
 		}
-	case manifest.Original.IsStandalone, manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
+	case manifest.Original.IsStandalone,
+		!original.NeedsFallback() && manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
 		return renditions
 	}
 	if peak, lowest := manifest.FindLowestRenditionPeak(), &renditions[0]; peak > 0 {
@@ -47,7 +48,8 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	variants := []segment.TrackInfo{*original}
 	for offset, rendition := range renditions {
 		savesBandwidth := rendition.PeakBitsPerSecond < original.PeakBitsPerSecond && rendition.BitsPerSecond < original.BitsPerSecond
-		if selection == SelectAll || savesBandwidth && (offset == 0 || isCappedBelow(manifest, rendition.Track, original)) {
+		if selection == SelectAll || original.NeedsFallback() ||
+			savesBandwidth && (offset == 0 || isCappedBelow(manifest, rendition.Track, original)) {
 			variants = append(variants, rendition)
 		}
 	}

@@ -34,7 +34,7 @@ func (f Frame) GetNumber(step int64) int64 {
 type Stream struct {
 	Audio    *media.Audio
 	Content  *io.SectionReader
-	Index    container.Index
+	Index    container.CopyIndex
 	LoadPage container.PageLoader
 	// GridOrigin is the container's timestamp of frame 0.
 	GridOrigin time.Duration

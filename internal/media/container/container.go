@@ -22,23 +22,28 @@ var ErrUnsupported = errors.New("malformed or unsupported container structure")
 // ErrOverwritten means that a part of a source was replaced by other bytes, which ffmpeg would skip or conceal.
 var ErrOverwritten = problem.Errorf(problem.SourceDamaged, "the source is damaged")
 
-// Index locates the packets of a source.
-type Index interface {
+// CopyIndex locates the packets of a source, for a copy of their frames.
+type CopyIndex interface {
 	// HasStream reports whether the stream with that ffmpeg index is indexed.
 	HasStream(streamIndex int) bool
 	// FindExcerpt returns the packets needed to decode timeRange.
 	FindExcerpt(reader *Reader, loadPage PageLoader, timeRange media.TimeRange) (*Excerpt, error)
-	// ListPages returns the pages that FindExcerpt loads first for a time range of a stream that starts at the timestamp start.
-	ListPages(streamIndex int, start time.Duration) []uint32
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *media.Stream, sourceSize int64) iter.Seq[Extent]
-	// FindExtentStart returns the first packet of an extent of the video stream, without a Muxer. It reads only headers.
-	FindExtentStart(reader *Reader, streamIndex int, extent Extent) (*Excerpt, error)
-	// ReadCodecConfiguration returns the AVC or HEVC decoder configuration record, or the AudioSpecificConfig
-	// of a stream. It fails with ErrUnsupported if the packets are compressed or encrypted.
+	// ReadCodecConfiguration returns the decoder configuration record of a stream, such as an AudioSpecificConfig.
+	// It fails with ErrUnsupported if the packets are compressed or encrypted.
 	ReadCodecConfiguration(loadPage PageLoader, streamIndex int) ([]byte, error)
 	// SplitFrames returns the codec frames in the bytes of one sample.
 	SplitFrames(sample []byte) ([][]byte, error)
+}
+
+// Index is a CopyIndex whose excerpts have a Muxer, so that encodes can use it.
+type Index interface {
+	CopyIndex
+	// ListPages returns the pages that FindExcerpt loads first for a time range of a stream that starts at the timestamp start.
+	ListPages(streamIndex int, start time.Duration) []uint32
+	// FindExtentStart returns the first packet of an extent of the video stream, without a Muxer. It reads only headers.
+	FindExtentStart(reader *Reader, streamIndex int, extent Extent) (*Excerpt, error)
 }
 
 // Sample locates one packet. Times are in the ticks of its track.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/Eyevinn/mp4ff/aac"
+	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/media"
@@ -12,8 +13,20 @@ import (
 
 const maxSampleRate = 48_000
 
-// silentFrames holds, by channel count, an AAC frame without scale factor bands.
-var silentFrames = map[byte][]byte{1: {0, 0, 0, 0x07}, 2: {0x20, 0, 0, 0, 0, 0, 0x0e}}
+// The IDs of the syntactic elements of an AAC frame (ISO/IEC 14496-3, 4.4.2).
+const (
+	singleElement       = 0
+	pairElement         = 1
+	lowFrequencyElement = 3
+	endElement          = 7
+)
+
+// channelElements holds the elements of a frame by channel configuration.
+var channelElements = map[byte][]uint{
+	1: {singleElement}, 2: {pairElement}, 3: {singleElement, pairElement}, 4: {singleElement, pairElement, singleElement},
+	5: {singleElement, pairElement, pairElement}, 6: {singleElement, pairElement, pairElement, lowFrequencyElement},
+	7: {singleElement, pairElement, pairElement, pairElement, lowFrequencyElement},
+}
 
 // aacCodec implements audioCodec for AAC-LC.
 type aacCodec struct {
@@ -21,22 +34,24 @@ type aacCodec struct {
 	audio *media.Audio
 }
 
-func (c aacCodec) configure(record []byte) (entry sampleEntry, _ error) {
+func (c aacCodec) configure(record []byte) (format audioFormat, _ error) {
 	configuration, err := aac.DecodeAudioSpecificConfig(bytes.NewReader(record))
 	switch {
 	case err != nil:
-		return entry, newRefusal("the AAC configuration is invalid: %w", err)
+		return format, newRefusal("the AAC configuration is invalid: %w", err)
 	// HE-AAC need not be declared, but then the decoder yields more samples than the configuration says.
 	case configuration.ObjectType != aac.AAClc || configuration.SBRPresentFlag || c.audio.FrameStep != media.AACFrameSamples ||
 		int64(configuration.SamplingFrequency) != c.audio.SampleRate:
-		return entry, newRefusal("the audio is not AAC-LC with %d samples in each frame", media.AACFrameSamples)
-	case silentFrames[configuration.ChannelConfiguration] == nil:
-		return entry, newRefusal("the AAC channel configuration is %d, expected mono or stereo", configuration.ChannelConfiguration)
+		return format, newRefusal("the audio is not AAC-LC with %d samples in each frame", media.AACFrameSamples)
+	case channelElements[configuration.ChannelConfiguration] == nil:
+		return format, newRefusal("the AAC channel configuration is %d, expected 1 to 7", configuration.ChannelConfiguration)
 	case c.audio.SampleRate > maxSampleRate:
-		return entry, newRefusal("the sample rate is %d Hz, expected at most %d", c.audio.SampleRate, maxSampleRate)
+		return format, newRefusal("the sample rate is %d Hz, expected at most %d", c.audio.SampleRate, maxSampleRate)
 	}
 	c.plan.ChannelCount = configuration.ChannelConfiguration
-	return sampleEntry{"mp4a.40.2", func(track *mp4.TrakBox) error { return track.SetAACDescriptorFromConfig(configuration) }}, nil
+	format.codec, format.channelCount = "mp4a.40.2", int(configuration.NrChannels())
+	format.addTo = func(track *mp4.TrakBox) error { return track.SetAACDescriptorFromConfig(configuration) }
+	return format, nil
 }
 
 func (c aacCodec) checkFrames(frames []audioframes.Frame) error {
@@ -48,4 +63,19 @@ func (c aacCodec) checkFrames(frames []audioframes.Frame) error {
 	return nil
 }
 
-func (c aacCodec) buildSilentFrame() []byte { return silentFrames[c.plan.ChannelCount] }
+// buildSilentFrame returns a frame without scale factor bands.
+func (c aacCodec) buildSilentFrame() []byte {
+	const idBits, tagBits, emptyChannelBits = 3, 4, 22
+	var frame bytes.Buffer
+	writer, counts := bits.NewWriter(&frame), map[uint]uint{}
+	for _, element := range channelElements[c.plan.ChannelCount] {
+		writer.Write(element<<tagBits|counts[element], idBits+tagBits)
+		if counts[element]++; element == pairElement {
+			writer.Write(0, 1+emptyChannelBits) // The first bit is common_window.
+		}
+		writer.Write(0, emptyChannelBits)
+	}
+	writer.Write(endElement, idBits)
+	writer.Flush()
+	return frame.Bytes()
+}

@@ -3,6 +3,8 @@ package remux
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,9 +28,12 @@ const (
 // of the media time, and the segments hold the same frame numbers as those of an encoded track.
 type audioPlan struct {
 	// Codec is the result of omitDefaultCodec.
-	Codec        string `json:",omitempty"`
-	Phase        int64
+	Codec string `json:",omitempty"`
+	Phase int64
+	// ChannelCount is the channel configuration of AAC, in which 7 stands for 8 channels.
 	ChannelCount byte
+	// StreamCount is that of Opus with a channel mapping.
+	StreamCount byte `json:",omitempty"`
 	// CodecDelay is media.Audio.CodecDelay.
 	CodecDelay time.Duration `json:",omitempty"`
 }
@@ -62,6 +67,8 @@ func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int
 	})
 	if source.mode != modeChecked {
 		return frames, err
+	} else if errors.Is(err, container.ErrUnsupported) {
+		return nil, fmt.Errorf("%w: %w", media.ErrNeedsEncode, err)
 	} else if count := audioframes.CountDiscontinuities(frames, audio.FrameStep); count > maxDiscontinuityCount {
 		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}

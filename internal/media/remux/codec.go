@@ -37,10 +37,16 @@ type videoFormat struct {
 
 // audioCodec is videoCodec for audio whose frames all have media.Audio.FrameStep samples.
 type audioCodec interface {
-	configure(record []byte) (sampleEntry, error)
+	configure(record []byte) (audioFormat, error)
 	// checkFrames fails unless the init segment describes frames, which are consecutive.
 	checkFrames(frames []audioframes.Frame) error
 	buildSilentFrame() []byte
+}
+
+// audioFormat is the result of audioCodec.configure.
+type audioFormat struct {
+	sampleEntry
+	channelCount int
 }
 
 // newCodec returns nil if the codec cannot be copied.
@@ -48,6 +54,12 @@ func (p *videoPlan) newCodec(source *Source) videoCodec {
 	switch p.Codec {
 	case "":
 		return &h264Codec{plan: p, source: source}
+	case "hevc":
+		return hevcCodec{plan: p, video: source.Description.Video}
+	case "vp9":
+		return vp9Codec{plan: p, source: source}
+	case "av1":
+		return av1Codec{plan: p, source: source}
 	default:
 		return nil
 	}
@@ -58,6 +70,8 @@ func (p *audioPlan) newCodec(audio *media.Audio) audioCodec {
 	switch p.Codec {
 	case "":
 		return aacCodec{plan: p, audio: audio}
+	case "opus":
+		return opusCodec{plan: p, audio: audio}
 	default:
 		return nil
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/h264"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // picture is one sample of a video segment.
@@ -38,6 +40,9 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 			pictures = append(pictures, picture{data: data, ticks: packet.PTS, isKeyframe: containsIDR(data)})
 			continue
 		}
+		if container.IsZeroFilled(p.Codec, frames[index][0]) {
+			return nil, fmt.Errorf("%w: the packet at %s is zero-filled", container.ErrOverwritten, instant)
+		}
 		current, err := codec.convertPacket(frames[index][0], packet.Offset+packet.Size)
 		if err != nil {
 			return nil, fmt.Errorf("the packet at %s: %w", instant, err)
@@ -50,11 +55,33 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 		}
 	}
 	if len(pictures) == 0 || !pictures[0].isKeyframe {
-		return nil, newRefusal("the keyframe at %s is not an IDR frame", convertFromVideoTicks(packets[0].PTS))
+		return nil, newRefusal("the keyframe at %s is not an IDR frame, or its GOP is open", convertFromVideoTicks(packets[0].PTS))
 	} else if source.mode != modeChecked {
 		return pictures, nil
 	}
 	return pictures, checkOrientation(source.Description, pictures)
+}
+
+// readFirstVideoPacket returns the keyframe at media time 0.
+func (s *Source) readFirstVideoPacket() ([]byte, error) {
+	excerpt, err := s.findExcerpt(&s.Description.Video.Stream, segment.KindVideo, 0, 0)
+	if err != nil {
+		return nil, err
+	} else if len(excerpt.Samples) == 0 {
+		return nil, newRefusal("the video has no keyframe")
+	}
+	frames, err := s.readFrames(excerpt.Samples[:1])
+	if err != nil {
+		return nil, err
+	}
+	return frames[0][0], nil
+}
+
+func (p *videoPlan) checkProfile(profile string) error {
+	if profile != p.Profile {
+		return newRefusal("the video changes from %s to %s", p.Profile, profile)
+	}
+	return nil
 }
 
 // checkOrientation fails if a picture states another orientation than the init segment. Players ignore its message.
@@ -62,7 +89,8 @@ func checkOrientation(description *media.Description, pictures []picture) error 
 	if !description.Video.FollowsOrientationMessages() {
 		return nil
 	}
-	tracker := container.OrientationTracker{Format: container.InferPacketFormat(description), Default: description.Video.Orientation}
+	format := container.PacketFormat{Codec: description.Video.Codec, LengthSize: h264.LengthSize}
+	tracker := container.OrientationTracker{Format: format, Default: description.Video.Orientation}
 	for _, current := range pictures {
 		tracker.AddPacket(current.data, convertFromVideoTicks(current.ticks), current.isKeyframe)
 	}

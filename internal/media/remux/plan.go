@@ -3,6 +3,7 @@ package remux
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// DefaultMaxBitsPerSecond is the usual limit on the peak bit rate of copied video.
-	DefaultMaxBitsPerSecond = 8_000_000
+	// DefaultMaxBitsPerSecond is the usual limit on the peak bit rate of copied video. Each viewer has a limit too.
+	DefaultMaxBitsPerSecond = 40_000_000
 	// DefaultMaxAudioBitsPerSecond is the usual Limits.AudioBitsPerSecond. It allows AAC at 192 kbit/s.
 	DefaultMaxAudioBitsPerSecond = 256_000
 	// minSampleRate keeps the frames of an audio track beside encoded video, and so its segment boundaries, within 32 ms.
@@ -37,10 +38,20 @@ const (
 type Limits struct {
 	// VideoBitsPerSecond is the highest peak bit rate of an original. 0 allows none.
 	VideoBitsPerSecond int
-	// VideoRefusal, if set, is the reason for a VideoBitsPerSecond of 0.
-	VideoRefusal string
 	// AudioBitsPerSecond is the highest bit rate of audio that is copied beside encoded video.
 	AudioBitsPerSecond int
+	// KeepsGrid means that stored renditions lack the keyframes of an original.
+	KeepsGrid bool
+	// NeedsReplacements excludes the tracks of which no encode can replace a segment: see media.ErrUnreplaceable.
+	NeedsReplacements bool
+}
+
+// checkTrack returns the result of planning track, unless l excludes it.
+func (l Limits) checkTrack(track *segment.TrackInfo, planErr error) error {
+	if planErr == nil && l.NeedsReplacements && track.NeedsFallback() {
+		return newRefusal("a segment of an earlier version could not be copied, and no encode can replace one of %s", track.Codec)
+	}
+	return planErr
 }
 
 // NewPlan decides which tracks of a title are copied. It sets manifest.Original, and
@@ -53,20 +64,20 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 		// After a switch between timescales, hls.js shifts its timeline by the reorder delay, which leaves a gap.
 		plan.Video.Timescale = int64(fmp4.NewVideoClock(video.FrameRate, false).Timescale)
 	}
-	if video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond); err == nil {
+	video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond)
+	if err = limits.checkTrack(&video, err); err == nil {
 		original.Tracks = []segment.TrackInfo{video}
-		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video)
+		// Players that lack the codec of the original must not wait for aligned segments.
+		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video, limits.KeepsGrid || video.NeedsFallback())
 	} else if err := recordRefusal(original, segment.TrackOriginal, err); err != nil {
 		return nil, err
-	} else if limits.VideoRefusal != "" {
-		original.Refusals[segment.TrackOriginal] = limits.VideoRefusal
 	}
 	for offset, encoded := range manifest.Tracks {
 		if encoded.Track.Kind() != segment.KindAudio || source.Description.Video == nil {
 			continue
 		}
 		track, audio, err := planAudio(source, encoded, manifest.Duration)
-		if err != nil {
+		if err = limits.checkTrack(&track, err); err != nil {
 			if err := recordRefusal(original, encoded.Track.ToCopied(), err); err != nil {
 				return nil, err
 			}
@@ -75,12 +86,30 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 		if plan.Audio[encoded.Track.Ordinal()] = audio; original.Tracks != nil {
 			original.Tracks = append(original.Tracks, track)
 		}
-		if track.BitsPerSecond <= limits.AudioBitsPerSecond && track.FrameRate.Frames >= minSampleRate {
+		// The encoded tracks of a transport stream must not depend on whether it is indexed.
+		if track.BitsPerSecond <= limits.AudioBitsPerSecond && track.FrameRate.Frames >= minSampleRate && !track.NeedsFallback() &&
+			!source.Description.IsMPEG() {
 			track.Track, track.CopiesPackets, track.Phase = encoded.Track, true, audio.Phase
 			manifest.Tracks[offset] = track
 		}
 	}
 	return plan, nil
+}
+
+// AdoptAddedTracks gives p, the plan of manifest, those parts of a later plan that no track of manifest depends on.
+func (p *Plan) AdoptAddedTracks(manifest *segment.Manifest, later *Plan) {
+	if len(manifest.Original.Tracks) == 0 {
+		p.Video = later.Video
+	}
+	audio := map[int]audioPlan{}
+	maps.Copy(audio, later.Audio)
+	for ordinal, plan := range p.Audio {
+		if track := segment.NewTrack(segment.KindAudio, uint8(ordinal)); manifest.FindTrack(track).CopiesPackets ||
+			manifest.FindTrack(track.ToCopied()) != nil {
+			audio[ordinal] = plan
+		}
+	}
+	p.Audio = audio
 }
 
 // isRefusal reports whether err comes from the content of the source, as opposed to reading it.
@@ -99,12 +128,12 @@ func recordRefusal(original *segment.Original, track segment.Track, cause error)
 }
 
 // planSwitching sets the fields of original that say how players can switch between it and the renditions.
-func planSwitching(original *segment.Original, timeline segment.Timeline, video *media.Video) {
+func planSwitching(original *segment.Original, timeline segment.Timeline, video *media.Video, keepsGrid bool) {
 	// Firefox applies the rotation of the first init segment to all, and a longer aligned segment would wait for too many encodes.
 	original.IsRotated = video.IsFlippedHorizontally || video.IsFlippedVertically
 	original.IsStandalone = original.IsRotated ||
 		timeline.FindLongestDuration() > convertFromVideoTicks(maxAlignedTicks)+maxVideoShortfall
-	original.HasAlignedRenditions = !original.IsStandalone && needsAlignment(timeline, video.FrameRate)
+	original.HasAlignedRenditions = !original.IsStandalone && !keepsGrid && needsAlignment(timeline, video.FrameRate)
 }
 
 // needsAlignment reports whether timeline has long segments, and each of them has a frame at the encoded rate.
@@ -121,7 +150,7 @@ func needsAlignment(timeline segment.Timeline, rate segment.FrameRate) bool {
 func (s *Source) readCodecConfiguration(stream *media.Stream) ([]byte, error) {
 	switch {
 	case !s.Index.HasStream(stream.Index):
-		return nil, newRefusal("the stream is not one continuous track of an MP4 or Matroska file")
+		return nil, newRefusal("the stream is not one continuous track of MP4, Matroska or indexed MPEG-TS")
 	case stream.IsCut:
 		return nil, newRefusal("an edit list hides a part of the stream")
 	}

@@ -22,13 +22,13 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	plan := audioPlan{Codec: omitDefaultCodec(audio.Codec), CodecDelay: audio.CodecDelay}
 	codec := plan.newCodec(audio)
 	if codec == nil {
-		return track, plan, newRefusal("the codec is %.40s, expected aac", audio.Codec)
+		return track, plan, newRefusal("the codec is %.40s, expected aac or opus", audio.Codec)
 	}
 	record, err := source.readCodecConfiguration(&audio.Stream)
 	if err != nil {
 		return track, plan, err
 	}
-	entry, err := codec.configure(record)
+	format, err := codec.configure(record)
 	if err != nil {
 		return track, plan, err
 	}
@@ -43,12 +43,15 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	if track.PeakBitsPerSecond, err = plan.inspectFrames(source, audio, titleDuration); err != nil {
 		return track, plan, err
 	}
-	track.Codec, track.BitsPerSecond, track.IsMono = entry.codec, track.PeakBitsPerSecond, plan.ChannelCount == 1
+	track.Codec, track.BitsPerSecond, track.IsMono = format.codec, track.PeakBitsPerSecond, format.channelCount == 1
+	if format.channelCount > 2 {
+		track.SurroundChannelCount = format.channelCount
+	}
 	if source.Description.Format != media.FormatMP4 {
 		track.PeakBitsPerSecond = 0 // Only an MP4 index states the size of every frame.
 	}
 	init := mp4.CreateEmptyInit()
-	if err := entry.addTo(init.AddEmptyTrack(uint32(audio.SampleRate), "audio", "und")); err != nil {
+	if err := format.addTo(init.AddEmptyTrack(uint32(audio.SampleRate), "audio", "und")); err != nil {
 		return track, plan, newRefusal("the audio configuration is invalid: %w", err)
 	}
 	var encoded bytes.Buffer

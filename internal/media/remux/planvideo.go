@@ -20,6 +20,8 @@ const (
 	maxDelayTicks = videoTimescale / 5
 )
 
+var playablePixelFormats = []string{"yuv420p", "yuvj420p", "yuv420p10le"}
+
 // The colour properties, by ffmpeg's names, that every player shows correctly. The empty name is unspecified.
 var (
 	playablePrimaries = []string{"", "unknown", "bt709", "bt470bg", "smpte170m"}
@@ -38,7 +40,7 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 	p.Codec = omitDefaultCodec(video.Codec)
 	codec := p.newCodec(source)
 	if codec == nil {
-		return track, newRefusal("the codec is %.40s, expected h264", video.Codec)
+		return track, newRefusal("the codec is %.40s, expected h264, hevc, vp9 or av1", video.Codec)
 	}
 	record, err := source.readCodecConfiguration(&video.Stream)
 	if err != nil {
@@ -84,6 +86,10 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 // checkPicture fails unless every player decodes the stream and shows what an encoded rendition shows.
 func checkPicture(video *media.Video, format videoFormat) error {
 	switch {
+	case !slices.Contains(playablePixelFormats, video.PixelFormat):
+		return newRefusal("the pixel format is %.40s, expected 4:2:0 with 8 or 10 bits", video.PixelFormat)
+	case video.HasUnindexedInheritedSets || video.Codec != "h264" && len(video.InheritedSets) > 0:
+		return newRefusal("keyframes inherit parameter sets from earlier packets")
 	case video.SourceFrameDuration < minFrameDuration:
 		return newRefusal("a frame lasts %s, expected at least %s", video.SourceFrameDuration, minFrameDuration)
 	case video.MayBeInterlaced || video.FieldOrder != "":

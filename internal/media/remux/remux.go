@@ -1,9 +1,10 @@
-// Package remux copies the H.264 and AAC packets of a source into fMP4 segments, without a child process.
+// Package remux copies the video and audio packets of a source into fMP4 segments, without a child process.
 // A segment depends only on the source, its index pages and its Plan, and must stay the same in every release.
 package remux
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -26,7 +27,7 @@ const timestampTolerance = 1100 * time.Microsecond
 type Source struct {
 	Content     *io.SectionReader
 	Description *media.Description
-	Index       container.Index
+	Index       container.CopyIndex
 	LoadPage    container.PageLoader
 	// Pages is needed only by NewPlan.
 	Pages container.Pages
@@ -48,7 +49,7 @@ type Plan struct {
 }
 
 // BuildSegment returns the segment at index of a copied track of manifest. It
-// fails with media.ErrNeedsEncode if those packets would not play correctly.
+// fails with media.ErrNeedsEncode or media.ErrUnreplaceable if those packets would not play correctly.
 func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
 	source = new(*source)
 	source.packetBuffer = new([]byte)
@@ -59,6 +60,9 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 		samples, err = p.Video.readSegment(source, track.Starts, int(index))
 	} else {
 		samples, err = p.Audio[ordinal].readSegment(source, track, manifest.Duration, index)
+	}
+	if errors.Is(err, media.ErrNeedsEncode) && track.NeedsFallback() && source.mode == modeChecked {
+		err = rejectReplacement(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("copy segment %d of track %s: %w", index, track.Track, err)

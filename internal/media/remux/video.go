@@ -25,8 +25,10 @@ type videoPlan struct {
 	DelayTicks int64
 	// Timescale is that of the segments. It is 0 for videoTimescale.
 	Timescale int64 `json:",omitempty"`
-	// ParameterSets holds the codec's headers that the init segment describes, such as the SPS and PPS NAL units.
+	// ParameterSets holds the NAL units of the source's configuration record, for H.264 and HEVC.
 	ParameterSets [][]byte
+	// Profile describes the properties that each keyframe of VP9 or AV1 must have.
+	Profile string `json:",omitempty"`
 	// DisplaySPS, if set, replaces that SPS in the init segment and in packets.
 	DisplaySPS []byte `json:",omitempty"`
 }

@@ -5,18 +5,37 @@ import (
 	"errors"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
 
-// fullProbeCause is the stored cause of a version that encoder.ErrNeedsFullProbe has superseded.
-const fullProbeCause = "needs a full probe"
+// The stored causes of a version that encoder.ErrNeedsFullProbe or media.ErrUnreplaceable has superseded.
+const (
+	fullProbeCause     = "needs a full probe"
+	unreplaceableCause = "has an unreplaceable segment"
+)
 
 func formatSupersessionCause(failure error) []byte {
-	if errors.Is(failure, encoder.ErrNeedsFullProbe) {
+	switch {
+	case errors.Is(failure, encoder.ErrNeedsFullProbe):
 		return []byte(fullProbeCause)
+	case errors.Is(failure, media.ErrUnreplaceable):
+		return []byte(unreplaceableCause)
+	default:
+		return []byte("encoder")
 	}
-	return []byte("encoder")
+}
+
+// restrictCopies returns prober without the copied tracks that have superseded an earlier generation of title.
+func (e *Executor) restrictCopies(ctx context.Context, prober encoder.Encoder, title segment.TitleRef) (encoder.Encoder, error) {
+	reprober, isReprober := prober.(encoder.Reprober)
+	if !isReprober {
+		return prober, nil
+	} else if hasCause, err := e.guard.HasSupersessionCause(ctx, title, []byte(unreplaceableCause)); !hasCause {
+		return prober, err
+	}
+	return reprober.ExcludeUnreplaceableCopies(), nil
 }
 
 // probeFile reads the whole source if an earlier generation of title has asked for that.

@@ -136,6 +136,9 @@ func (p *indexPass) storeLaterProbe(ctx context.Context, name string) (encoder.P
 		return probe, err
 	}
 	stored, storedErr := e.reloadManifest(ctx, task, name)
+	if err == nil && storedErr == nil { // An upgrade can have added copied tracks during the pass.
+		err = encoder.CompareFields(stored.Original, probe.Manifest.OmitAddedCopies(stored).Original)
+	}
 	switch {
 	case storedErr != nil:
 		return probe, storedErr

@@ -40,7 +40,12 @@ func (e *Executor) loadTaskManifest(ctx context.Context, task Task, name string)
 		}
 		task.usedProbe.CompareAndSwap(nil, used)
 	}
-	return e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
+	manifest, err := e.loadManifest(ctx, task.Title.TitleVersion, name, task.file.IsEncrypted())
+	if err != nil || !task.Track.IsCopied() || manifest.FindTrack(task.Track) != nil {
+		return manifest, err
+	}
+	task.Track = segment.TrackManifest
+	return e.reloadManifest(ctx, task, name) // An index pass can have added the track.
 }
 
 func (e *Executor) loadStoredProbe(ctx context.Context, task Task) (_ *usedProbe, err error) {

@@ -91,6 +91,10 @@ func (e *Executor) newProbeFunc(ctx context.Context, task Task) probeFunc {
 func (e *Executor) probeWithOrigin(
 	ctx context.Context, task Task, name string, prober encoder.Encoder, probeFile probeFunc,
 ) (encoder.Probe, error) {
+	prober, err := e.restrictCopies(ctx, prober, task.Title)
+	if err != nil {
+		return encoder.Probe{}, err
+	}
 	inspector, isInspector := e.config.Catalog.(source.Inspector)
 	if !isInspector {
 		return probeFile(prober, task.getEncoderFile())

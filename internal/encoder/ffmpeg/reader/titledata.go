@@ -3,6 +3,7 @@ package reader
 import (
 	"encoding/json"
 	"errors"
+	"io"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
@@ -99,6 +100,15 @@ func (d *TitleData) GetIndex() container.Index {
 		return d.Matroska
 	}
 	return d.MP4
+}
+
+// NewRemuxSource returns the source of the copied tracks. content and loadPage are those of the title.
+func (d *TitleData) NewRemuxSource(content *io.SectionReader, loadPage container.PageLoader) *remux.Source {
+	source := &remux.Source{Content: content, Description: d.Description, Index: d.GetIndex(), LoadPage: loadPage}
+	if d.Description.Format == media.FormatMPEGTS && d.MPEG != nil {
+		source.Index = mpeg.CopyIndex{Index: d.MPEG, Layout: d.Layout, Description: d.Description, Content: content}
+	}
+	return source
 }
 
 // DecodeTitleData parses manifest.EncoderData. The caller owns the result.

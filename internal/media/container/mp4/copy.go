@@ -24,15 +24,19 @@ func (i Index) ReadCodecConfiguration(loadPage container.PageLoader, streamIndex
 		return nil, err
 	}
 	entries := box(header).findBox("moov", "trak", "mdia", "minf", "stbl", "stsd").skipBytes(2 * wordBytes)
-	for _, types := range [][2]string{{"avc1", "avcC"}, {"avc3", "avcC"}, {"hvc1", "hvcC"}, {"hev1", "hvcC"}} {
+	for _, types := range [][2]string{
+		{"avc1", "avcC"}, {"avc3", "avcC"}, {"hvc1", "hvcC"}, {"hev1", "hvcC"}, {"vp09", "vpcC"}, {"av01", "av1C"},
+	} {
 		if record := entries.findBox(types[0]).skipBytes(visualEntryBytes).findBox(types[1]); record != nil {
 			return record, nil
 		}
 	}
 	if configuration := findAudioConfiguration(entries); configuration != nil {
 		return configuration, nil
+	} else if record := entries.findBox("Opus").skipBytes(audioEntryBytes[0]).findBox("dOps"); record != nil {
+		return record, nil
 	}
-	return nil, fmt.Errorf("%w: stream %d has no plain avcC or esds box", container.ErrUnsupported, streamIndex)
+	return nil, fmt.Errorf("%w: stream %d has no unencrypted sample entry with a known configuration", container.ErrUnsupported, streamIndex)
 }
 
 // findAudioConfiguration returns the AudioSpecificConfig in the children of an stsd box, or nil.
