@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/dimora/playhead/internal/bench/history"
 	"github.com/dimora/playhead/internal/bench/load"
@@ -16,6 +17,19 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/workload"
 )
+
+func addReplayFlags(flags *pflag.FlagSet, config *load.Config) {
+	flags.Var(&config.Subset, "shard", "play only this part of the viewers")
+	flags.DurationVar(&config.DemandTimeout, "demand-timeout", 0,
+		"time without an answer to its demand after which a viewer leaves a gateway "+
+			"(default: 600ms, or 2s with one gateway or after a slow answer)")
+	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
+	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
+	flags.BoolVar(&config.UsesWarmRanges, "warm-ranges", false,
+		"implies --warm; viewers who start in a popular stretch request only the first 4 KiB of each segment")
+	flags.UintVar(&config.HashInterval, "hash-one-in", 1,
+		"hash and parse one in so many segments, and discard the bytes of the others")
+}
 
 func newLoadCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -28,17 +42,8 @@ func newLoadCommand() *cobra.Command {
 	var config load.Config
 	download := addDownloadFlags(command)
 	flags := command.Flags()
-	flags.Var(&config.Subset, "shard", "play only this part of the viewers")
-	flags.DurationVar(&config.DemandTimeout, "demand-timeout", 0,
-		"time without an answer to its demand after which a viewer leaves a gateway "+
-			"(default: 600ms, or 2s with one gateway or after a slow answer)")
-	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
-	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
+	addReplayFlags(flags, &config)
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
-	flags.BoolVar(&config.UsesWarmRanges, "warm-ranges", false,
-		"implies --warm; viewers who start in a popular stretch request only the first 4 KiB of each segment")
-	flags.UintVar(&config.HashInterval, "hash-one-in", 1,
-		"hash and parse one in so many segments, and discard the bytes of the others")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every subset (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")

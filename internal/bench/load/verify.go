@@ -104,13 +104,14 @@ func verifyMedia(initSegment, body []byte, expected extent) error {
 		return errors.New("it does not start with a sync sample")
 	}
 	first, last, timescale := samples[0], samples[len(samples)-1], uint64(track.Mdia.Mdhd.Timescale)
-	end := first.DecodeTime
+	end, entries := first.DecodeTime, track.Mdia.Minf.Stbl.Stsd
+	isAVC := track.Mdia.Hdlr.HandlerType == "vide" && entries.HvcX == nil && entries.VpXX == nil && entries.Av01 == nil
 	for offset, sample := range samples {
 		if sample.DecodeTime != end {
 			return fmt.Errorf("sample %d has decode time %d, expected %d", offset, sample.DecodeTime, end)
 		}
 		end += uint64(sample.Dur)
-		if track.Mdia.Hdlr.HandlerType != "vide" {
+		if !isAVC {
 			continue
 		}
 		units, err := avc.GetNalusFromSample(sample.Data)

@@ -163,14 +163,16 @@ func (c *Catalog) GetRevision(ctx context.Context, name string) (string, error) 
 }
 
 // Open implements source.Catalog. Reopening a recent title costs one Stat, or no request if it is a chunked
-// title in S3, whose chunks authenticate themselves against the cached manifest.
+// title in S3, whose chunks authenticate themselves against the cached manifest. Under source.PreferFewRequests,
+// a file in S3 costs none either: each of its reads requires the revision.
 func (c *Catalog) Open(ctx context.Context, name, revision string) (source.File, error) {
 	if err := checkTitleName(name); err != nil {
 		return nil, err
 	}
 	object, isManifest := objectstore.Object{Name: name, Revision: revision}, sealed.IsManifestName(name)
 	if isManifest || c.store.IsRemote() { // It has no stamp.
-		if cached, isCached := c.files.GetIfPresent(object); isCached && (!isManifest || !c.store.IsRemote()) {
+		needsCheck := !c.store.IsRemote() || !isManifest && !source.PrefersFewRequests(ctx)
+		if cached, isCached := c.files.GetIfPresent(object); isCached && needsCheck {
 			return cached, sealed.CheckTitleRevision(ctx, c.store, object)
 		}
 		return c.loadFile(ctx, object)

@@ -150,3 +150,20 @@ func TestOnlyBackgroundReadsPauseAfterThrottling(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoError(t, readFilm(t.Context(), t, catalog, f.plaintext, 0))
 }
+
+func TestReopeningAFileWithFewRequestsSendsNoneAndReadsNoOtherRevision(t *testing.T) {
+	f := newETagFixture(t)
+	f.writeObject("film.mp4", f.plaintext)
+	catalog, ctx := f.openCatalog(), source.PreferFewRequests(t.Context())
+	revision, err := catalog.GetRevision(ctx, "film.mp4")
+	require.NoError(t, err)
+	_, err = catalog.Open(ctx, "film.mp4", revision)
+	require.NoError(t, err)
+	f.writeObject("film.mp4", generateBytes(8, len(f.plaintext)))
+	f.requestCount.Store(0)
+	opened, err := catalog.Open(ctx, "film.mp4", revision)
+	require.NoError(t, err)
+	require.Zero(t, f.requestCount.Load())
+	_, err = opened.ReadAt(ctx, make([]byte, 1), etagChunkBytes)
+	requireProblem(t, err, problem.VersionGone, "was replaced")
+}
