@@ -648,6 +648,7 @@ components:
         writable: {type: boolean}
         waiting_for: {type: string}
         advice: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: Zones that hold more than a minority of the members.}
         segment_count: {type: integer}
         time_until_full_s: {type: number, description: From the growth of up to an hour. Absent if no member is growing or the cold tier is writable.}
         cold_tier:
@@ -667,6 +668,7 @@ components:
               id: {type: integer}
               label: {type: string, description: "ID and address, as faults give them."}
               version: {type: string}
+              zone: {type: string}
               name: {type: string}
               address: {type: string}
               state: {type: string, enum: [healthy, repairing, recovering, draining, unreachable, lost]}

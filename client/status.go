@@ -145,7 +145,9 @@ type StoreStatus struct {
 	// WaitingFor says what the store waits for, and which command resolves it.
 	WaitingFor string `json:"waiting_for,omitempty"`
 	// Advice names each fault of a writable store that needs an operator, and the command that resolves it.
-	Advice       []string `json:"advice,omitempty"`
+	Advice []string `json:"advice,omitempty"`
+	// Warnings names each zone whose loss would exceed the fault tolerance. They do not affect the health.
+	Warnings     []string `json:"warnings,omitempty"`
 	SegmentCount int64    `json:"segment_count"`
 	// SecondsUntilFull extrapolates the publishes of up to an hour. It is nil if there were none, or ColdTier is writable.
 	SecondsUntilFull *float64 `json:"time_until_full_s,omitempty"`
@@ -171,7 +173,8 @@ type StoreMember struct {
 	ID uint64 `json:"id"`
 	// Label combines ID and Address. Everything that an operator sees uses it.
 	Label string `json:"label"`
-	// Name and Version are empty if the member has never been reached.
+	// Name, Version and Zone are empty if the member has never been reached.
+	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`
 	Name    string `json:"name,omitempty"`
 	Address string `json:"address"`

@@ -24,7 +24,6 @@ func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
 	require.Contains(t, runProgram(t, playheadPath, "store", "remove", "--data-dir", directory, "2"), "named store-1 (--id 2)")
 	require.NoError(t, cluster.Stop())
 	requireStartFailure(t, "a store of 2 nodes", directory, buildFakeArguments("--stores=1")...)
-	requireStartFailure(t, "expected at most 14", directory, buildFakeArguments("--stores=15")...)
 	for _, test := range []struct{ count, expected string }{
 		{"3", "any 0 of 2 nodes"}, // The count from before the removal does not undo it.
 		{"2", "any 0 of 2 nodes"},
@@ -44,6 +43,18 @@ func TestUpCountsMembersAndNotRemovedNodes(t *testing.T) {
 		require.Len(t, file.ListAddresses(launcher.RoleStore), 3, "status reports a node that is no member")
 		require.NoError(t, cluster.Stop())
 	}
+}
+
+func TestUpReachesFifteenMembersAfterARemoval(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, buildFakeArguments()...)
+	directory, expected := cluster.DataDirectory, fetchSyntheticSegment(t, cluster, 0)
+	runProgram(t, playheadPath, "store", "remove", "--data-dir", directory, "2")
+	require.NoError(t, cluster.Stop())
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store-1")))
+	cluster = startClusterIn(t, directory, buildFakeArguments("--stores=15")...)
+	require.Contains(t, runProgram(t, playheadPath, "verify", "--data-dir", directory), "any 7 of 15 nodes")
+	require.Equal(t, expected.Data, fetchSyntheticSegment(t, cluster, 0).Data)
 }
 
 func TestUpServesAfterAGrowthThatLacksSpace(t *testing.T) {

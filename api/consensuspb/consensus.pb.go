@@ -36,6 +36,8 @@ const (
 	Refusal_DUPLICATE Refusal_Cause = 5
 	// The running store has removed the node, which runs in another history without a declared restore.
 	Refusal_UNDECLARED_COPY Refusal_Cause = 6
+	// The directory belongs to a removed node whose ID has been released since.
+	Refusal_EARLIER_GENERATION Refusal_Cause = 7
 )
 
 // Enum value maps for Refusal_Cause.
@@ -48,15 +50,17 @@ var (
 		4: "EXPELLED",
 		5: "DUPLICATE",
 		6: "UNDECLARED_COPY",
+		7: "EARLIER_GENERATION",
 	}
 	Refusal_Cause_value = map[string]int32{
-		"NONE":             0,
-		"FOREIGN_CLUSTER":  1,
-		"DIVERGED_HISTORY": 2,
-		"SUPERSEDED":       3,
-		"EXPELLED":         4,
-		"DUPLICATE":        5,
-		"UNDECLARED_COPY":  6,
+		"NONE":               0,
+		"FOREIGN_CLUSTER":    1,
+		"DIVERGED_HISTORY":   2,
+		"SUPERSEDED":         3,
+		"EXPELLED":           4,
+		"DUPLICATE":          5,
+		"UNDECLARED_COPY":    6,
+		"EARLIER_GENERATION": 7,
 	}
 )
 
@@ -200,6 +204,8 @@ type Message struct {
 	Restore *Restore `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The sender's latest segment.Epoch, if an operator has declared the restore that began it.
 	DeclaredEpoch uint32 `protobuf:"fixed32,21,opt,name=declared_epoch,json=declaredEpoch,proto3" json:"declared_epoch,omitempty"`
+	// The generation of the sender's ID in which its directory became a member. The largest value if it has not.
+	Generation    uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +394,13 @@ func (x *Message) GetDeclaredEpoch() uint32 {
 	return 0
 }
 
+func (x *Message) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -566,9 +579,11 @@ type Poll struct {
 	// know them all, and must still accept a declaration that one is lost.
 	PolledNodes uint32 `protobuf:"varint,6,opt,name=polled_nodes,json=polledNodes,proto3" json:"polled_nodes,omitempty"`
 	// The sender has completed no recovery since its log was created, as on a replacement disk.
-	IsBlank       bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBlank bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
+	// The lowest synced_commit in the replies of the members that are not lost, or 0 if a reply is missing.
+	MinSyncedCommit uint64 `protobuf:"varint,9,opt,name=min_synced_commit,json=minSyncedCommit,proto3" json:"min_synced_commit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Poll) Reset() {
@@ -648,6 +663,13 @@ func (x *Poll) GetIsBlank() bool {
 		return x.IsBlank
 	}
 	return false
+}
+
+func (x *Poll) GetMinSyncedCommit() uint64 {
+	if x != nil {
+		return x.MinSyncedCommit
+	}
+	return 0
 }
 
 // PollReply describes durable state that is at least as new as anything the
@@ -1131,7 +1153,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xc8\x06\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xe8\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -1154,7 +1176,10 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\rsynced_commit\x18\x10 \x01(\x04R\fsyncedCommit\x12!\n" +
 	"\fstable_index\x18\x11 \x01(\x04R\vstableIndex\x128\n" +
 	"\arestore\x18\x14 \x01(\v2\x1e.playhead.consensus.v1.RestoreR\arestore\x12%\n" +
-	"\x0edeclared_epoch\x18\x15 \x01(\aR\rdeclaredEpochB\x06\n" +
+	"\x0edeclared_epoch\x18\x15 \x01(\aR\rdeclaredEpoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x16 \x01(\x04R\n" +
+	"generationB\x06\n" +
 	"\x04body\"l\n" +
 	"\aRestore\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
@@ -1164,7 +1189,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"isDeclared\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9b\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc7\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12!\n" +
@@ -1173,7 +1198,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\vfetch_after\x18\x05 \x01(\v2\x1f.playhead.consensus.v1.PositionR\n" +
 	"fetchAfter\x12!\n" +
 	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
-	"\bis_blank\x18\a \x01(\bR\aisBlankJ\x04\b\b\x10\t\"\xeb\x04\n" +
+	"\bis_blank\x18\a \x01(\bR\aisBlank\x12*\n" +
+	"\x11min_synced_commit\x18\t \x01(\x04R\x0fminSyncedCommitJ\x04\b\b\x10\t\"\xeb\x04\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -1210,10 +1236,10 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\xea\x01\n" +
+	"nextCursor\"\x83\x02\n" +
 	"\aRefusal\x12#\n" +
 	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce\x12:\n" +
-	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"~\n" +
+	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"\x96\x01\n" +
 	"\x05Cause\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x13\n" +
 	"\x0fFOREIGN_CLUSTER\x10\x01\x12\x14\n" +
@@ -1222,7 +1248,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"SUPERSEDED\x10\x03\x12\f\n" +
 	"\bEXPELLED\x10\x04\x12\r\n" +
 	"\tDUPLICATE\x10\x05\x12\x13\n" +
-	"\x0fUNDECLARED_COPY\x10\x06\"H\n" +
+	"\x0fUNDECLARED_COPY\x10\x06\x12\x16\n" +
+	"\x12EARLIER_GENERATION\x10\a\"H\n" +
 	"\rRemovalNotice\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses2m\n" +

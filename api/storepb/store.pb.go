@@ -1021,8 +1021,10 @@ type NodeState struct {
 	// The members that answer this node's heartbeats, and those that have not for several seconds. Only status uses them.
 	ReachableNodes   uint32 `protobuf:"varint,50,opt,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
 	UnreachableNodes uint32 `protobuf:"varint,51,opt,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node's --zone.
+	Zone          string `protobuf:"bytes,52,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1277,6 +1279,13 @@ func (x *NodeState) GetUnreachableNodes() uint32 {
 		return x.UnreachableNodes
 	}
 	return 0
+}
+
+func (x *NodeState) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type ColdTierState struct {
@@ -1965,7 +1974,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd7\t\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xeb\t\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -2009,7 +2018,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"disk_fault\x18) \x01(\tR\tdiskFault\x12*\n" +
 	"\x11has_stalled_reads\x18* \x01(\bR\x0fhasStalledReads\x12'\n" +
 	"\x0freachable_nodes\x182 \x01(\rR\x0ereachableNodes\x12+\n" +
-	"\x11unreachable_nodes\x183 \x01(\rR\x10unreachableNodes\"\xd9\x01\n" +
+	"\x11unreachable_nodes\x183 \x01(\rR\x10unreachableNodes\x12\x12\n" +
+	"\x04zone\x184 \x01(\tR\x04zone\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +

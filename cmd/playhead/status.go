@@ -69,6 +69,9 @@ func describeStatus(text *report, status *client.Status) {
 	} else {
 		text.addRow("Store", unknownValue)
 	}
+	for _, warning := range store.Warnings {
+		text.addRow("Warning", warning)
+	}
 	if tier := store.ColdTier; tier != nil {
 		text.addRow("Cold tier", fmt.Sprintf("%s segments in %s packs, %s, writable: %t",
 			humanize.Comma(tier.SegmentCount), humanize.Comma(tier.PackCount), humanize.Bytes(uint64(tier.StoredBytes)), tier.IsWritable))
@@ -165,6 +168,9 @@ func describeStoreMembers(text *report, members []client.StoreMember) {
 		}
 		if member.IsLeader {
 			state += ", leader"
+		}
+		if member.Zone != "" {
+			state += ", zone " + member.Zone
 		}
 		stored, diskUse := unknownValue, unknownValue
 		if member.DiskTotalBytes > 0 {

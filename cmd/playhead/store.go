@@ -48,6 +48,7 @@ func newStoreCommand() *cobra.Command {
 	flags.StringSliceVar(&peers, "peers", nil, "ID=HOST:PORT of every store node, this one included")
 	flags.StringVar(&config.Listen, "listen", "", "address to listen on (default: this node's address in --peers)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the index and the shards")
+	flags.StringVar(&config.Zone, "zone", "", "rack or zone of this node; status warns if one holds more than a minority")
 	flags.BoolVar(&config.IsRestored, "restored", false,
 		"the data directories come from a backup or snapshot: give titles new URLs, and stop members that were added since")
 	flags.Var((*byteCountFlag)(&config.CapacityBytes), "capacity",

@@ -79,7 +79,7 @@ func newStoreInitCommand() *cobra.Command {
 func newStoreRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove ID...",
-		Short: "Move the shards of nodes to the others, and remove the nodes from the store for good",
+		Short: "Move the shards of nodes to the others, and remove the nodes from the store",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	shouldCancel := command.Flags().Bool("cancel", false, "keep nodes whose removal has not completed")
@@ -204,7 +204,7 @@ func waitForHealthyStore(command *cobra.Command, store *admin.Client) error {
 	}
 	fmt.Fprintln(command.OutOrStdout(), "The store is healthy: every segment survives the loss of any minority of its nodes.")
 	status, err := store.GetStatus(command.Context())
-	for _, advice := range status.Advice {
+	for _, advice := range append(status.Advice, status.Warnings...) {
 		command.PrintErrln("Warning:", advice)
 	}
 	return err

@@ -76,6 +76,9 @@ const (
 	RestoreKeepsEpoch          Name = "restore-keeps-epoch"
 	ErasureBeforeFlush         Name = "erasure-before-flush"
 	LogWithoutHistory          Name = "log-without-history"
+	RemovalOfAnyIndex          Name = "removal-of-any-index"
+	AdditionBeforeRelease      Name = "addition-before-release"
+	DiskOfEarlierGeneration    Name = "disk-of-earlier-generation"
 )
 
 // ChooseValue returns injected if name is active, and otherwise normal.

@@ -148,10 +148,8 @@ func (l *launcher) applyStoreCount(memberCount, removedCount int) (int, error) {
 	case requestedCount < memberCount:
 		return 0, fmt.Errorf("--stores is %d, but %s holds a store of %d nodes, and only `playhead store remove` shrinks it",
 			requestedCount, l.config.DataDirectory, memberCount)
-	case highestID > model.MaxNodeCount:
-		return 0, fmt.Errorf("--stores is %d, expected at most %d, because the IDs of %d removed nodes cannot be used again",
-			requestedCount, model.MaxNodeCount-removedCount, removedCount)
 	default:
+		highestID = min(highestID, model.MaxNodeCount) // growStore takes the rest from the removed nodes.
 		l.layout.RequestedCount, l.layout.IsGrowing = requestedCount, l.layout.IsGrowing || requestedCount > memberCount
 		l.layout.StoreCount = max(l.layout.StoreCount, highestID)
 		return highestID, nil
@@ -174,7 +172,9 @@ func (l *launcher) growStore(ctx context.Context, store *admin.Client, addresses
 	err := retryUntilSuccess(ctx, func() error {
 		err := store.CheckReadiness()
 		for ordinal, address := range addresses {
-			if id := model.NodeID(ordinal + 1); err == nil && !store.GetRemovedNodes().Contains(id) {
+			removed := store.GetRemovedNodes()
+			needsRemovedID := l.layout.IsGrowing && l.layout.RequestedCount+removed.Len() > model.MaxNodeCount
+			if id := model.NodeID(ordinal + 1); err == nil && (!removed.Contains(id) || needsRemovedID) {
 				err = store.AddMember(ctx, id, address)
 			}
 		}

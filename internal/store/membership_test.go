@@ -136,7 +136,7 @@ func TestRemovedNodesLeaveASmallerDurableStore(t *testing.T) {
 	entries = append(entries, c.publishTitle("during", 15)...)
 	c.waitHealthy()
 	require.Len(t, c.getStatus().Members, 3)
-	require.ErrorContains(t, c.client.AddMember(c.ctx, ids[0], nodes[0].getAddress()), "cannot be used again")
+	require.ErrorContains(t, c.client.AddMember(c.ctx, ids[0], nodes[0].getAddress()), "the directory of a removed node")
 
 	destroyNodes(nodes[:2]...)
 	stopNodes(nodes[2:]...)
@@ -145,4 +145,36 @@ func TestRemovedNodesLeaveASmallerDurableStore(t *testing.T) {
 	c.requireDurable(len(entries))
 	destroyNodes(nodes[2])
 	c.requireReadable(append(entries, c.publishTitle("after", 1)...))
+}
+
+func TestEmptyNodeTakesTheIDOfARemovedOne(t *testing.T) {
+	c := startCluster(t, 4)
+	entries, reused := c.publishTitle("a", 15), c.nodes[3]
+	for range 2 {
+		require.NoError(t, c.client.SetDraining(c.ctx, []model.NodeID{4}, true))
+		c.waitHealthy()
+		destroyNodes(reused)
+		startNodes(reused)
+		require.NoError(t, c.client.AddMember(c.ctx, 4, reused.getAddress()))
+		c.waitHealthy()
+		require.Len(t, c.getStatus().Members, 4)
+		c.requireDurable(len(entries))
+	}
+	stopNodes(c.nodes...)
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	destroyNodes(c.nodes[0])
+	c.requireReadable(append(entries, c.publishTitle("after", 1)...))
+}
+
+func TestStatusWarnsOfAZoneWithMoreThanAMinority(t *testing.T) {
+	c := startCluster(t, 3)
+	require.Empty(t, c.getStatus().Warnings)
+	stopNodes(c.nodes...)
+	c.nodes[0].config.Zone, c.nodes[1].config.Zone, c.nodes[2].config.Zone = "east", "west", "east"
+	startNodes(c.nodes...)
+	c.waitHealthy()
+	status := c.getStatus()
+	require.Equal(t, []string{`zone "east" holds store nodes [1 3], but the store survives the loss of only 1`}, status.Warnings)
+	require.Equal(t, "west", status.Members[1].Zone)
 }

@@ -99,8 +99,8 @@ func (s *server) refreshState() {
 func (s *server) collectState() *storepb.NodeState {
 	status, replicated := s.consensus.GetStatus(), s.index.GetState()
 	state := &storepb.NodeState{
-		Version: buildinfo.GetVersion(),
-		Id:      uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
+		Version: buildinfo.GetVersion(), Zone: s.config.Zone,
+		Id: uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
 		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(replicated),
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker), Incarnation: status.Incarnation,

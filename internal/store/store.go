@@ -14,8 +14,11 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
@@ -50,6 +53,7 @@ const (
 	damagedPacksName       = "damaged-packs.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	maxCachedRetiredTitles = 100_000
+	maxZoneBytes           = 64
 	drainTimeout           = time.Second
 )
 
@@ -60,6 +64,8 @@ type Config struct {
 	Peers         map[model.NodeID]string
 	Listen        string
 	DataDirectory string
+	// Zone names the nodes that can fail together. Only status uses it.
+	Zone string
 	// IsRestored declares that DataDirectory comes from a backup.
 	IsRestored bool
 	// CapacityBytes limits the space for shards. Zero means the free space of the file system.
@@ -93,6 +99,8 @@ func (c *Config) validate() error {
 		return errors.New("--data-dir is required")
 	case c.Peers[c.ID] == "":
 		return fmt.Errorf("--peers has no address for --id %d", c.ID)
+	case len(c.Zone) > maxZoneBytes || !utf8.ValidString(c.Zone) || strings.ContainsFunc(c.Zone, unicode.IsControl):
+		return fmt.Errorf("--zone is %q, expected printable UTF-8 of at most %d bytes", c.Zone, maxZoneBytes)
 	case c.RepairBytesPerSecond <= 0 || c.ScrubBytesPerSecond <= 0 || c.ScrubInterval <= 0:
 		return errors.New("--repair-rate, --scrub-rate and --scrub-interval must be positive")
 	}

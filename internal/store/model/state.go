@@ -43,8 +43,10 @@ type State struct {
 	DrainingNodes NodeSet
 	// IsDrainSuspended makes DrainingNodes active, because too few of the others are running to store an object.
 	IsDrainSuspended bool
-	// RemovedNodes are former members. Their IDs are never used again, so even an old disk's record of them is true.
+	// RemovedNodes are former members. An ID leaves the set when it is released for a new node.
 	RemovedNodes NodeSet
+	// Generations holds, by ID, the log index of its latest release, or 0. It is not part of the encoding.
+	Generations [MaxNodeCount + 1]uint64
 	// RemovedAddresses holds the last address of each of RemovedNodes, by ID. Format 3 did not record them.
 	RemovedAddresses [MaxNodeCount + 1]string
 	// MembershipIndex is the log index of the latest change of the members or their states.

@@ -3,6 +3,7 @@ package storeclient
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -103,6 +104,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status.Members = append(status.Members, client.StoreMember{
 			ID: uint64(member.ID), Address: member.Address, State: describeHealth(member, state, newest),
 			Name: member.GetLastState().GetName(), Version: member.GetLastState().GetVersion(), Label: formatLabel(member),
+			Zone:        member.GetLastState().GetZone(),
 			IsLeader:    state.GetLeaderId() == uint32(member.ID),
 			StoredBytes: state.GetShardBytes(), DiskUsedBytes: state.GetShardBytes(), DiskTotalBytes: state.GetCapacityBytes(),
 			RepairProgress: state.GetRepair().GetScannedRatio(),
@@ -113,7 +115,23 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			status.FaultTolerance = max(status.FaultTolerance-1, 0)
 		}
 	}
+	status.Warnings = listZoneWarnings(status.Members, transport.GetFaultTolerance(members))
 	return status, nil
+}
+
+// listZoneWarnings names the zones with more than faultTolerance members.
+func listZoneWarnings(members []client.StoreMember, faultTolerance int) (warnings []string) {
+	idsByZone := map[string][]uint64{}
+	for _, member := range members {
+		idsByZone[member.Zone] = append(idsByZone[member.Zone], member.ID)
+	}
+	for _, zone := range slices.Sorted(maps.Keys(idsByZone)) {
+		if zone != "" && len(idsByZone[zone]) > faultTolerance {
+			warnings = append(warnings, fmt.Sprintf("zone %q holds store nodes %d, but the store survives the loss of only %d",
+				zone, idsByZone[zone], faultTolerance))
+		}
+	}
+	return warnings
 }
 
 // destroyedAdvice is the element of Status.Advice for destroyed segments.

@@ -35,6 +35,7 @@ const (
 	tagStartEpoch
 	// tagConditionalCommit and Commit.AbsentKey precede the fields of tagCommit.
 	tagConditionalCommit
+	tagReleaseID
 )
 
 const (
@@ -87,6 +88,8 @@ func readCommand(input *codec.Decoder) Command {
 		return CompleteRepair{MembershipIndex: input.ReadUvarint()}
 	case tagRemoveMember:
 		return RemoveMember{Node: model.NodeID(input.ReadUint8())}
+	case tagReleaseID:
+		return ReleaseID{Node: model.NodeID(input.ReadUint8()), Generation: input.ReadUvarint()}
 	case tagSetRetention:
 		return readRetention(input)
 	case tagSuspendDrain:

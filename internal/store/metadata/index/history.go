@@ -31,6 +31,9 @@ func loadState(db *pebble.DB) (*model.State, error) {
 	if state.Epochs, err = loadEpochs(db); err != nil {
 		return nil, err
 	}
+	if err := loadGenerations(db, state); err != nil {
+		return nil, err
+	}
 	bounds := &pebble.IterOptions{LowerBound: []byte{prefixSpan}, UpperBound: []byte{prefixSpan + 1}}
 	return state, useIterator(db, bounds, func(iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid(); iterator.Next() {

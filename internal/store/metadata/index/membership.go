@@ -2,8 +2,12 @@ package index
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -157,6 +161,39 @@ func (c RemoveMember) apply(tx *transaction) Result {
 	state.LostNodes &^= state.RemovedNodes
 	tx.recordMembershipChange()
 	return Result{Outcome: Applied}
+}
+
+// ReleaseID lets a new node take the ID of a removed one, if the ID is still in Generation.
+type ReleaseID struct {
+	Node       model.NodeID
+	Generation uint64
+}
+
+func (c ReleaseID) apply(tx *transaction) Result {
+	state := &tx.state
+	if !state.RemovedNodes.Contains(c.Node) || state.Generations[c.Node] != c.Generation {
+		return Result{Outcome: Conflict}
+	}
+	state.RemovedNodes &^= model.NewNodeSet(c.Node)
+	state.RemovedAddresses[c.Node], state.Generations[c.Node] = "", state.AppliedIndex
+	encoded, err := binary.Append(nil, binary.BigEndian, state.Generations)
+	tx.recordError(err)
+	tx.put(generationsKey, encoded)
+	return Result{Outcome: Applied}
+}
+
+func (c ReleaseID) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, tagReleaseID, byte(c.Node)), c.Generation)
+}
+
+// generationsKey holds State.Generations, once an ID has been released.
+var generationsKey = []byte{prefixState, 1}
+
+func loadGenerations(db *pebble.DB, state *model.State) error {
+	_, _, err := database.Get(db, generationsKey, func(encoded []byte) (int, error) {
+		return binary.Decode(encoded, binary.BigEndian, &state.Generations)
+	})
+	return err
 }
 
 func (tx *transaction) recordMembershipChange() {

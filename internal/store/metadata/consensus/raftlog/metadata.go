@@ -34,6 +34,8 @@ type HardState struct {
 	// IsBlank holds from the creation of the log until the node completes a recovery.
 	// Until then the log holds only copies, and not what the node acknowledged earlier.
 	IsBlank bool
+	// Generation is the node's element of model.State.Generations when IsBlank ended.
+	Generation uint64
 	// Restore is the latest that the node has heard of.
 	Restore Restore
 }
@@ -53,7 +55,7 @@ type Metadata struct {
 	Compacted, Last Position
 	// AppendedBytes is the total size of all entries ever appended.
 	AppendedBytes uint64
-	// AdditionIndexes holds, by node ID, the index of the first configuration change of the node, or 0.
+	// AdditionIndexes holds, by node ID, the index of the first addition since the latest removal of the node, or 0.
 	AdditionIndexes [model.MaxNodeCount + 1]uint64
 	// HistoryIndex is the end of Log.GetHistory.
 	HistoryIndex uint64
@@ -82,7 +84,7 @@ func (m *Metadata) removeAdditions(firstIndex uint64) {
 func (m *Metadata) listFields() []any {
 	return []any{
 		&m.Term, &m.Vote, &m.Commit, &m.Lost, &m.Compacted, &m.Last, &m.AppendedBytes, &m.AdditionIndexes, &m.IsBlank,
-		&m.Restore, &m.HistoryIndex,
+		&m.Restore, &m.HistoryIndex, &m.Generation,
 	}
 }
 
@@ -97,7 +99,7 @@ func encodeMetadata(metadata Metadata) (encoded []byte, err error) {
 
 func decodeMetadata(encoded []byte) (metadata Metadata, err error) {
 	// Format 2 ends before IsBlank, and the formats before 8 after it.
-	padding := make([]byte, 1+binary.Size(metadata.Restore)+binary.Size(metadata.HistoryIndex))
+	padding := make([]byte, 1+binary.Size(metadata.Restore)+binary.Size(metadata.HistoryIndex)+binary.Size(metadata.Generation))
 	input := bytes.NewReader(slices.Concat(encoded, padding))
 	for _, field := range metadata.listFields() {
 		err = cmp.Or(err, binary.Read(input, binary.BigEndian, field))

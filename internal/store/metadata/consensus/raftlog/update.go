@@ -94,6 +94,10 @@ func appendEntry(batch *pebble.Batch, metadata *Metadata, entry *raftpb.Entry) e
 		for _, change := range confChange.GetChanges() {
 			additionIndex := &metadata.AdditionIndexes[change.GetNodeId()]
 			*additionIndex = cmp.Or(*additionIndex, entry.GetIndex())
+			if change.GetType() == raftpb.ConfChangeRemoveNode {
+				// A removal arrives with a commit index that covers the addition, so the index knows the node.
+				*additionIndex = 0
+			}
 		}
 	}
 	metadata.Last = GetPosition(entry)

@@ -119,8 +119,9 @@ func (c *recovery) isLossAccepted() bool {
 // that has no leader, so every node that continues has copied that entry.
 func (c *recovery) recordLoss() {
 	c.adoptHighestTerm()
+	c.endBlankState()
 	hardState := &c.writer.next.HardState
-	hardState.Term, hardState.IsBlank = hardState.Term+1, false
+	hardState.Term++
 	c.writer.appendEntries([]*raftpb.Entry{{
 		Term: new(hardState.Term), Index: new(c.Storage.Log.GetMetadata().Last.Index + 1),
 		Data: encodePayload(batchID{}, index.EndSeries{}),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -38,18 +39,27 @@ func (r *Replica) GetTick() int { return r.tick }
 // repeats the call until the node is in the index's State. The entry is also
 // the new node's barrier, so the node can vote as soon as the quorum grows.
 func (r *Replica) ProposeMember(id model.NodeID, address string, requestTick int) error {
-	peer := r.peers[id]
+	peer, isRemoved, generation := r.peers[id], r.state.RemovedNodes.Contains(id), r.state.Generations[id]
+	isReleased := !isRemoved && (peer.poll.GetPoll().GetMinSyncedCommit() >= generation ||
+		failpoint.IsActive(failpoint.AdditionBeforeRelease))
+	downMembers := r.Environment.GetDownNodes() & r.state.GetMemberSet() &^ r.state.LostNodes
 	switch {
 	case r.state.GetMemberSet().Contains(id):
-	case r.state.RemovedNodes.Contains(id):
-		return fmt.Errorf("store node %d was removed, and its ID cannot be used again; start the node with a new --id", id)
 	case r.tick-peer.pollTick >= silenceTicks:
 		return fmt.Errorf("store node %d has not contacted node %d: %w", id, r.ID, ErrNotPolling)
+	case isRemoved && !peer.poll.GetPoll().GetIsBlank():
+		return fmt.Errorf("store node %d runs on the directory of a removed node: %w", id, ErrNotPolling)
 	case peer.poll.GetAddress() != address:
 		return fmt.Errorf("store node %d has the address %q in its --peers, not %q", id, peer.poll.GetAddress(), address)
-	case r.voter != nil && peer.pollTick > requestTick && peer.poll.GetClusterId() != 0 &&
+	case !isReleased && downMembers != 0:
+		return fmt.Errorf("store node %d has the ID of a removed node, which all members must release; %s",
+			id, r.explainMissingNodes(downMembers))
+	case r.voter == nil || peer.pollTick <= requestTick || peer.poll.GetClusterId() == 0:
+	case isRemoved: // The caller repeats a dropped proposal.
+		_ = r.voter.raft.Propose(encodePayload(batchID{}, index.ReleaseID{Node: id, Generation: generation}))
+	case isReleased && !r.isEarlierGeneration(id, peer.poll.GetGeneration()) &&
 		peer.poll.GetPoll().GetCommitIndex()+maxJoinLagEntries >= r.state.AppliedIndex:
-		_ = r.voter.raft.ProposeConfChange(newConfChange(getProcess(peer.poll))) // The caller repeats a dropped proposal.
+		_ = r.voter.raft.ProposeConfChange(newConfChange(getProcess(peer.poll)))
 	}
 	return nil
 }

@@ -75,10 +75,12 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 		return consensuspb.Refusal_FOREIGN_CLUSTER
 	case r.getHistory().HasDivergedFrom(getPosition(message)):
 		return consensuspb.Refusal_DIVERGED_HISTORY
+	case r.isEarlierGeneration(from, message.GetGeneration()):
+		return consensuspb.Refusal_EARLIER_GENERATION
 	case incarnation > 0 && incarnation < member.Incarnation:
 		return consensuspb.Refusal_SUPERSEDED
 	case incarnation > 0 && incarnation == member.Incarnation && r.state.LostNodes.Contains(from),
-		message.GetRaft() != nil && r.state.RemovedNodes.Contains(from):
+		message.GetRaft() != nil && r.state.RemovedNodes.Contains(from) && message.GetGeneration() == r.state.Generations[from]:
 		return consensuspb.Refusal_EXPELLED
 	case r.isDuplicate(message):
 		return consensuspb.Refusal_DUPLICATE
@@ -94,6 +96,10 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 		r.err = r.Storage.MarkAbandoned()
 	case r.getHistory().HasDivergedFrom(getPosition(message)): // The sender's record of this node is from another history.
 		r.recordForeignNode(message)
+	case refusal.GetCause() == consensuspb.Refusal_EARLIER_GENERATION:
+		if message.GetIncarnation() > 0 { // Otherwise the sender may have missed a restore.
+			r.err = ErrEarlierGeneration
+		}
 	case refusal.GetCause() == consensuspb.Refusal_SUPERSEDED:
 		r.err = ErrSuperseded
 	case refusal.GetCause() == consensuspb.Refusal_EXPELLED:
@@ -153,7 +159,7 @@ func (r *Replica) sendToAddress(to model.NodeID, address string, message *consen
 		return
 	}
 	message.From, message.To, message.Address = uint32(r.ID), uint32(to), r.Peers[r.ID]
-	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
+	message.ClusterId, message.Nonce, message.Incarnation, message.Generation = r.clusterID, r.nonce, r.incarnation, r.getGeneration()
 	position := r.getHistory().GetPosition()
 	message.AppliedIndex, message.SpanId = position.AppliedIndex, position.SpanID
 	message.SyncedCommit, message.StableIndex = r.Storage.Log.GetMetadata().Commit, r.stability.index

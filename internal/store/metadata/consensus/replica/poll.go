@@ -18,6 +18,8 @@ type pollReply struct {
 	from             model.NodeID
 	nonce, clusterID uint64
 	position         model.Position
+	// generation and syncedCommit are those of the consensuspb.Message.
+	generation, syncedCommit uint64
 	// hasStarted means that the sender's process has committed its start, so its history is the live one.
 	hasStarted   bool
 	receivedTick int
@@ -53,7 +55,7 @@ func (c *recovery) newPoll() *consensuspb.Message {
 	commitIndex := c.Storage.Log.GetMetadata().Commit
 	poll := &consensuspb.Poll{
 		Round: c.round, CommitIndex: commitIndex, RetainIndex: commitIndex, PolledNodes: uint32(c.getPolledNodes()),
-		IsBlank: c.writer.next.HardState.IsBlank,
+		IsBlank: c.writer.next.HardState.IsBlank, MinSyncedCommit: c.getMinSyncedCommit(),
 	}
 	if c.snapshot != nil {
 		poll.RetainIndex = max(commitIndex, c.snapshot.minAppliedIndex)
@@ -82,6 +84,7 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 		PollReply: message.GetPollReply(), from: getSender(message),
 		nonce: message.GetNonce(), clusterID: message.GetClusterId(), receivedTick: c.tick,
 		position: getPosition(message), hasStarted: message.GetIncarnation() > 0,
+		generation: message.GetGeneration(), syncedCommit: message.GetSyncedCommit(),
 	}
 	previous := c.replies[reply.from]
 	if reply.GetPollNonce() != c.nonce || (previous != nil && reply.GetRound() < previous.GetRound()) {
@@ -104,11 +107,11 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	}
 }
 
-// removeInvalidReplies deletes the replies of nodes of other clusters or histories, and of those declared lost.
+// removeInvalidReplies deletes the replies of nodes of other clusters, histories or generations, and of those declared lost.
 func (c *recovery) removeInvalidReplies() {
 	for reply := range c.iterateReplies() {
 		if c.isForeign(reply.clusterID) || c.getHistory().HasDivergedFrom(reply.position) ||
-			c.writer.next.HardState.Lost.Contains(reply.from) {
+			c.writer.next.HardState.Lost.Contains(reply.from) || c.isEarlierGeneration(reply.from, reply.generation) {
 			c.replies[reply.from] = nil
 		}
 	}
@@ -122,14 +125,6 @@ func (c *recovery) getPolledNodes() model.NodeSet {
 		nodes |= model.NodeSet(reply.GetKnownNodes())
 	}
 	return nodes &^ model.NewNodeSet(c.ID) &^ c.getRemovedNodes()
-}
-
-func (c *recovery) getRemovedNodes() model.NodeSet {
-	nodes := c.state.RemovedNodes
-	for reply := range c.iterateReplies() {
-		nodes |= model.NodeSet(reply.GetRemovedNodes())
-	}
-	return nodes
 }
 
 func (c *recovery) selectRepliers(isSelected func(*pollReply) bool) (nodes model.NodeSet) {

@@ -75,6 +75,8 @@ func (c *recovery) advance() {
 	}
 	c.hasReplayed = true
 	switch {
+	case c.isEarlierGeneration(c.ID, c.getGeneration()):
+		c.err = ErrEarlierGeneration
 	case !c.resolveClusterID():
 	case c.state.AppliedIndex < metadata.Compacted.Index: // The index was discarded.
 		c.startSnapshot()
@@ -157,7 +159,7 @@ func (c *recovery) finish(method string) {
 	c.adoptHighestTerm()
 	c.adoptConfirmedAddresses()
 	c.writer.next.HardState.Lost = c.getAgreedLostNodes()
-	c.writer.next.HardState.IsBlank = false
+	c.endBlankState()
 	c.isFinishing = true
 	c.writer.addCallback(c.markOriginal)
 	c.writer.addCallback(c.startVoter)

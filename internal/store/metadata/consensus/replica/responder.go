@@ -24,7 +24,11 @@ type outgoingSnapshot struct {
 
 func (r *Replica) handlePoll(message *consensuspb.Message) {
 	from := getSender(message)
-	r.peers[from].poll, r.peers[from].pollTick = message, r.tick
+	// The process of a removed node must not hide the one that is to take its ID.
+	if peer := &r.peers[from]; !r.state.RemovedNodes.Contains(from) || message.GetPoll().GetIsBlank() ||
+		!peer.poll.GetPoll().GetIsBlank() || r.tick-peer.pollTick >= silenceTicks {
+		peer.poll, peer.pollTick = message, r.tick
+	}
 	// A poller that is ahead of the leader's index may belong to another history.
 	if r.voter != nil && r.voter.isLeader() && message.GetAppliedIndex() <= r.state.AppliedIndex {
 		r.voter.raft.ReportUnreachable(uint64(from))

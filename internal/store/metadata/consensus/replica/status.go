@@ -111,7 +111,7 @@ func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 		return NoBlocker, fmt.Sprintf("copying the index from store node %d", c.snapshot.source)
 	case !c.hasReplayed:
 		return NoBlocker, "replaying the log"
-	case c.state.RemovedNodes.Contains(c.ID):
+	case c.state.RemovedNodes.Contains(c.ID) && !metadata.IsBlank:
 		return NoBlocker, "removed from the store; stop this process"
 	case foreign != 0:
 		return MissingNodes, fmt.Sprintf("store nodes %v have the data directory of another cluster, or of another history "+

@@ -50,6 +50,7 @@ var allFaults = []fault{
 	{"grow", (*injector).growCluster},
 	{"interrupted growth", (*injector).interruptGrowth},
 	{"remove", (*injector).removeMember},
+	{"reuse ID", (*injector).reuseRemovedID},
 	{"back up or restore", (*injector).backUpOrRestore},
 	{"unmount", (*injector).unmountDisks},
 	{"move", (*injector).moveDisks},

@@ -22,6 +22,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.UnilateralLostDeclaration, failpoint.BarrierOfEarlierStart,
 	failpoint.RestoreKeepsEpoch, failpoint.UncommittedEntryKeepsEpoch, failpoint.LogWithoutHistory,
 	failpoint.ErasureBeforeFlush,
+	failpoint.RemovalOfAnyIndex, failpoint.AdditionBeforeRelease, failpoint.DiskOfEarlierGeneration,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

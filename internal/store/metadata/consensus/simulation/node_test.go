@@ -38,7 +38,9 @@ type node struct {
 	// copyCount is the ID of all files. isRestoreDeclared applies to the next start.
 	copyCount         uint64
 	isRestoreDeclared bool
-	diskStallEndTime  time.Duration
+	// reuseCount is the number of times that the operator has given id to a new node.
+	reuseCount       int
+	diskStallEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
 	ignoredRepliers model.NodeSet
 }
@@ -170,6 +172,10 @@ func (p *process) execute(call func()) {
 	case (errors.Is(err, replica.ErrForeignDisk) || errors.Is(err, storage.ErrAbandoned)) && p.hasAbandonedDisk:
 		p.emptyAbandonedDisk()
 		return
+	case errors.Is(err, replica.ErrEarlierGeneration) && p.hasEarlierGeneration():
+		p.coverage["refused earlier generation"]++
+		p.restartWithDisk(vfs.NewCrashableMem())
+		return
 	default:
 		requireNoError(err)
 	}
@@ -183,6 +189,7 @@ func (p *process) execute(call func()) {
 		p.checkChanges(index.Changes{Committed: p.listEntries()})
 	}
 	p.checkInheritedEntries()
+	p.checkGeneration()
 	p.isDamaged = p.isDamaged && p.status.IsRecovering
 	p.hasVoted = p.hasVoted || !p.status.IsRecovering
 	if p.status.Leader == p.id {

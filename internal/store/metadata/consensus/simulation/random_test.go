@@ -51,7 +51,7 @@ func TestRandomFaultsViolateNoProperty(t *testing.T) {
 	require.NoError(t, runs.Wait())
 	t.Log(coverage)
 	for _, name := range []string{
-		"removed node", "interrupted growth", "unmounted disks", "restored", "moved disks", "erased log",
+		"removed node", "interrupted growth", "unmounted disks", "restored", "moved disks", "erased log", "reused ID",
 		"snapshot", "damaged disk", "declared lost", "added node", "collected shard", "index.Commit applied",
 		"index.Commit conflict", "index.Commit not durable", "index.Commit retired", "index.ReplacePlacement applied",
 	} {
