@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SnapshotChunk_Failure int32
+
+const (
+	SnapshotChunk_NONE SnapshotChunk_Failure = 0
+	// The checkpoint is no longer open.
+	SnapshotChunk_EXPIRED    SnapshotChunk_Failure = 1
+	SnapshotChunk_UNREADABLE SnapshotChunk_Failure = 2
+)
+
+// Enum value maps for SnapshotChunk_Failure.
+var (
+	SnapshotChunk_Failure_name = map[int32]string{
+		0: "NONE",
+		1: "EXPIRED",
+		2: "UNREADABLE",
+	}
+	SnapshotChunk_Failure_value = map[string]int32{
+		"NONE":       0,
+		"EXPIRED":    1,
+		"UNREADABLE": 2,
+	}
+)
+
+func (x SnapshotChunk_Failure) Enum() *SnapshotChunk_Failure {
+	p := new(SnapshotChunk_Failure)
+	*p = x
+	return p
+}
+
+func (x SnapshotChunk_Failure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotChunk_Failure) Descriptor() protoreflect.EnumDescriptor {
+	return file_consensuspb_consensus_proto_enumTypes[0].Descriptor()
+}
+
+func (SnapshotChunk_Failure) Type() protoreflect.EnumType {
+	return &file_consensuspb_consensus_proto_enumTypes[0]
+}
+
+func (x SnapshotChunk_Failure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotChunk_Failure.Descriptor instead.
+func (SnapshotChunk_Failure) EnumDescriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type Refusal_Cause int32
 
 const (
@@ -75,11 +125,11 @@ func (x Refusal_Cause) String() string {
 }
 
 func (Refusal_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_consensuspb_consensus_proto_enumTypes[0].Descriptor()
+	return file_consensuspb_consensus_proto_enumTypes[1].Descriptor()
 }
 
 func (Refusal_Cause) Type() protoreflect.EnumType {
-	return &file_consensuspb_consensus_proto_enumTypes[0]
+	return &file_consensuspb_consensus_proto_enumTypes[1]
 }
 
 func (x Refusal_Cause) Number() protoreflect.EnumNumber {
@@ -88,7 +138,7 @@ func (x Refusal_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Cause.Descriptor instead.
 func (Refusal_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10, 0}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type StreamEnd struct {
@@ -582,8 +632,10 @@ type Poll struct {
 	IsBlank bool `protobuf:"varint,7,opt,name=is_blank,json=isBlank,proto3" json:"is_blank,omitempty"`
 	// The lowest synced_commit in the replies of the members that are not lost, or 0 if a reply is missing.
 	MinSyncedCommit uint64 `protobuf:"varint,9,opt,name=min_synced_commit,json=minSyncedCommit,proto3" json:"min_synced_commit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The bytes that the sender has of its latest snapshot.
+	CopiedBytes   uint64 `protobuf:"varint,10,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Poll) Reset() {
@@ -672,6 +724,13 @@ func (x *Poll) GetMinSyncedCommit() uint64 {
 	return 0
 }
 
+func (x *Poll) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
 // PollReply describes durable state that is at least as new as anything the
 // sender had in memory when the poll arrived. Node sets are bit masks.
 type PollReply struct {
@@ -700,6 +759,7 @@ type PollReply struct {
 	RemovedNodes       uint32 `protobuf:"varint,16,opt,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// The storage.Origin of the sender's directory.
 	Origin        uint32 `protobuf:"varint,17,opt,name=origin,proto3" json:"origin,omitempty"`
+	IsLeader      bool   `protobuf:"varint,18,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +913,13 @@ func (x *PollReply) GetOrigin() uint32 {
 	return 0
 }
 
+func (x *PollReply) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
 type LogSlice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry before the slice. Unset if the requested entries were compacted.
@@ -909,9 +976,14 @@ func (x *LogSlice) GetEntries() [][]byte {
 
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 opens a new snapshot.
-	SnapshotId    uint64 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Random. The first request with a new ID replaces the sender's checkpoint on the receiver.
+	SnapshotId uint64 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// Empty to request the list of files.
+	File           string `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	Offset         int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	RemainingBytes uint64 `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// The file has failed its checksums, so the receiver should verify its own.
+	IsCorrupt     bool `protobuf:"varint,6,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,25 +1025,44 @@ func (x *SnapshotRequest) GetSnapshotId() uint64 {
 	return 0
 }
 
-func (x *SnapshotRequest) GetCursor() []byte {
+func (x *SnapshotRequest) GetFile() string {
 	if x != nil {
-		return x.Cursor
+		return x.File
 	}
-	return nil
+	return ""
+}
+
+func (x *SnapshotRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetIsCorrupt() bool {
+	if x != nil {
+		return x.IsCorrupt
+	}
+	return false
 }
 
 type SnapshotChunk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *SnapshotRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	// 0 if the requested snapshot is no longer open.
-	SnapshotId uint64 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	// The snapshot's applied index is at least this.
-	MinAppliedIndex uint64 `protobuf:"varint,3,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
-	Records         []byte `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
-	// Empty in the last chunk.
-	NextCursor    []byte `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// min_applied_index and files are those of the index.Checkpoint, if the request has no file.
+	MinAppliedIndex uint64                `protobuf:"varint,3,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
+	Files           []*File               `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	Data            []byte                `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Failure         SnapshotChunk_Failure `protobuf:"varint,7,opt,name=failure,proto3,enum=playhead.consensus.v1.SnapshotChunk_Failure" json:"failure,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -1011,13 +1102,6 @@ func (x *SnapshotChunk) GetRequest() *SnapshotRequest {
 	return nil
 }
 
-func (x *SnapshotChunk) GetSnapshotId() uint64 {
-	if x != nil {
-		return x.SnapshotId
-	}
-	return 0
-}
-
 func (x *SnapshotChunk) GetMinAppliedIndex() uint64 {
 	if x != nil {
 		return x.MinAppliedIndex
@@ -1025,18 +1109,86 @@ func (x *SnapshotChunk) GetMinAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *SnapshotChunk) GetRecords() []byte {
+func (x *SnapshotChunk) GetFiles() []*File {
 	if x != nil {
-		return x.Records
+		return x.Files
 	}
 	return nil
 }
 
-func (x *SnapshotChunk) GetNextCursor() []byte {
+func (x *SnapshotChunk) GetData() []byte {
 	if x != nil {
-		return x.NextCursor
+		return x.Data
 	}
 	return nil
+}
+
+func (x *SnapshotChunk) GetFailure() SnapshotChunk_Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return SnapshotChunk_NONE
+}
+
+// File is an index.File.
+type File struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size             int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	ModificationTime int64                  `protobuf:"fixed64,3,opt,name=modification_time,json=modificationTime,proto3" json:"modification_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *File) Reset() {
+	*x = File{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*File) ProtoMessage() {}
+
+func (x *File) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use File.ProtoReflect.Descriptor instead.
+func (*File) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *File) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *File) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *File) GetModificationTime() int64 {
+	if x != nil {
+		return x.ModificationTime
+	}
+	return 0
 }
 
 // Refusal answers a message that the sender must not act on.
@@ -1050,7 +1202,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1214,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1227,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetRefusedNonce() uint64 {
@@ -1104,7 +1256,7 @@ type RemovalNotice struct {
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1268,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1281,7 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemovalNotice) GetIsReply() bool {
@@ -1189,7 +1341,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"isDeclared\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc7\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xea\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12!\n" +
@@ -1199,7 +1351,9 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"fetchAfter\x12!\n" +
 	"\fpolled_nodes\x18\x06 \x01(\rR\vpolledNodes\x12\x19\n" +
 	"\bis_blank\x18\a \x01(\bR\aisBlank\x12*\n" +
-	"\x11min_synced_commit\x18\t \x01(\x04R\x0fminSyncedCommitJ\x04\b\b\x10\t\"\xeb\x04\n" +
+	"\x11min_synced_commit\x18\t \x01(\x04R\x0fminSyncedCommit\x12!\n" +
+	"\fcopied_bytes\x18\n" +
+	" \x01(\x04R\vcopiedBytesJ\x04\b\b\x10\t\"\x88\x05\n" +
 	"\tPollReply\x12\x1d\n" +
 	"\n" +
 	"poll_nonce\x18\x01 \x01(\x06R\tpollNonce\x12\x14\n" +
@@ -1221,22 +1375,34 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\bis_blank\x18\x0e \x01(\bR\aisBlank\x120\n" +
 	"\x14committed_lost_nodes\x18\x0f \x01(\rR\x12committedLostNodes\x12#\n" +
 	"\rremoved_nodes\x18\x10 \x01(\rR\fremovedNodes\x12\x16\n" +
-	"\x06origin\x18\x11 \x01(\rR\x06origin\"a\n" +
+	"\x06origin\x18\x11 \x01(\rR\x06origin\x12\x1b\n" +
+	"\tis_leader\x18\x12 \x01(\bR\bisLeader\"a\n" +
 	"\bLogSlice\x12;\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1f.playhead.consensus.v1.PositionR\bprevious\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"J\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"\xac\x01\n" +
 	"\x0fSnapshotRequest\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
-	"snapshotId\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd9\x01\n" +
+	"snapshotId\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12'\n" +
+	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12\x1d\n" +
+	"\n" +
+	"is_corrupt\x18\x06 \x01(\bR\tisCorruptJ\x04\b\x02\x10\x03\"\xca\x02\n" +
 	"\rSnapshotChunk\x12@\n" +
-	"\arequest\x18\x01 \x01(\v2&.playhead.consensus.v1.SnapshotRequestR\arequest\x12\x1f\n" +
-	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
-	"snapshotId\x12*\n" +
-	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1f\n" +
-	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\x83\x02\n" +
+	"\arequest\x18\x01 \x01(\v2&.playhead.consensus.v1.SnapshotRequestR\arequest\x12*\n" +
+	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x121\n" +
+	"\x05files\x18\x06 \x03(\v2\x1b.playhead.consensus.v1.FileR\x05files\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12F\n" +
+	"\afailure\x18\a \x01(\x0e2,.playhead.consensus.v1.SnapshotChunk.FailureR\afailure\"0\n" +
+	"\aFailure\x12\b\n" +
+	"\x04NONE\x10\x00\x12\v\n" +
+	"\aEXPIRED\x10\x01\x12\x0e\n" +
+	"\n" +
+	"UNREADABLE\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"[\n" +
+	"\x04File\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12+\n" +
+	"\x11modification_time\x18\x03 \x01(\x10R\x10modificationTime\"\x83\x02\n" +
 	"\aRefusal\x12#\n" +
 	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce\x12:\n" +
 	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"\x96\x01\n" +
@@ -1268,45 +1434,49 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_consensuspb_consensus_proto_goTypes = []any{
-	(Refusal_Cause)(0),      // 0: playhead.consensus.v1.Refusal.Cause
-	(*StreamEnd)(nil),       // 1: playhead.consensus.v1.StreamEnd
-	(*MessageBatch)(nil),    // 2: playhead.consensus.v1.MessageBatch
-	(*Message)(nil),         // 3: playhead.consensus.v1.Message
-	(*Restore)(nil),         // 4: playhead.consensus.v1.Restore
-	(*Position)(nil),        // 5: playhead.consensus.v1.Position
-	(*Poll)(nil),            // 6: playhead.consensus.v1.Poll
-	(*PollReply)(nil),       // 7: playhead.consensus.v1.PollReply
-	(*LogSlice)(nil),        // 8: playhead.consensus.v1.LogSlice
-	(*SnapshotRequest)(nil), // 9: playhead.consensus.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 10: playhead.consensus.v1.SnapshotChunk
-	(*Refusal)(nil),         // 11: playhead.consensus.v1.Refusal
-	(*RemovalNotice)(nil),   // 12: playhead.consensus.v1.RemovalNotice
+	(SnapshotChunk_Failure)(0), // 0: playhead.consensus.v1.SnapshotChunk.Failure
+	(Refusal_Cause)(0),         // 1: playhead.consensus.v1.Refusal.Cause
+	(*StreamEnd)(nil),          // 2: playhead.consensus.v1.StreamEnd
+	(*MessageBatch)(nil),       // 3: playhead.consensus.v1.MessageBatch
+	(*Message)(nil),            // 4: playhead.consensus.v1.Message
+	(*Restore)(nil),            // 5: playhead.consensus.v1.Restore
+	(*Position)(nil),           // 6: playhead.consensus.v1.Position
+	(*Poll)(nil),               // 7: playhead.consensus.v1.Poll
+	(*PollReply)(nil),          // 8: playhead.consensus.v1.PollReply
+	(*LogSlice)(nil),           // 9: playhead.consensus.v1.LogSlice
+	(*SnapshotRequest)(nil),    // 10: playhead.consensus.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 11: playhead.consensus.v1.SnapshotChunk
+	(*File)(nil),               // 12: playhead.consensus.v1.File
+	(*Refusal)(nil),            // 13: playhead.consensus.v1.Refusal
+	(*RemovalNotice)(nil),      // 14: playhead.consensus.v1.RemovalNotice
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
-	3,  // 0: playhead.consensus.v1.MessageBatch.messages:type_name -> playhead.consensus.v1.Message
-	6,  // 1: playhead.consensus.v1.Message.poll:type_name -> playhead.consensus.v1.Poll
-	7,  // 2: playhead.consensus.v1.Message.poll_reply:type_name -> playhead.consensus.v1.PollReply
-	9,  // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
-	10, // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
-	11, // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
-	12, // 6: playhead.consensus.v1.Message.removal_notice:type_name -> playhead.consensus.v1.RemovalNotice
-	4,  // 7: playhead.consensus.v1.Message.restore:type_name -> playhead.consensus.v1.Restore
-	5,  // 8: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
-	5,  // 9: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
-	8,  // 10: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
-	5,  // 11: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
-	9,  // 12: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
-	0,  // 13: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
-	2,  // 14: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
-	1,  // 15: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: playhead.consensus.v1.MessageBatch.messages:type_name -> playhead.consensus.v1.Message
+	7,  // 1: playhead.consensus.v1.Message.poll:type_name -> playhead.consensus.v1.Poll
+	8,  // 2: playhead.consensus.v1.Message.poll_reply:type_name -> playhead.consensus.v1.PollReply
+	10, // 3: playhead.consensus.v1.Message.snapshot_request:type_name -> playhead.consensus.v1.SnapshotRequest
+	11, // 4: playhead.consensus.v1.Message.snapshot_chunk:type_name -> playhead.consensus.v1.SnapshotChunk
+	13, // 5: playhead.consensus.v1.Message.refusal:type_name -> playhead.consensus.v1.Refusal
+	14, // 6: playhead.consensus.v1.Message.removal_notice:type_name -> playhead.consensus.v1.RemovalNotice
+	5,  // 7: playhead.consensus.v1.Message.restore:type_name -> playhead.consensus.v1.Restore
+	6,  // 8: playhead.consensus.v1.Poll.fetch_after:type_name -> playhead.consensus.v1.Position
+	6,  // 9: playhead.consensus.v1.PollReply.last:type_name -> playhead.consensus.v1.Position
+	9,  // 10: playhead.consensus.v1.PollReply.slice:type_name -> playhead.consensus.v1.LogSlice
+	6,  // 11: playhead.consensus.v1.LogSlice.previous:type_name -> playhead.consensus.v1.Position
+	10, // 12: playhead.consensus.v1.SnapshotChunk.request:type_name -> playhead.consensus.v1.SnapshotRequest
+	12, // 13: playhead.consensus.v1.SnapshotChunk.files:type_name -> playhead.consensus.v1.File
+	0,  // 14: playhead.consensus.v1.SnapshotChunk.failure:type_name -> playhead.consensus.v1.SnapshotChunk.Failure
+	1,  // 15: playhead.consensus.v1.Refusal.cause:type_name -> playhead.consensus.v1.Refusal.Cause
+	3,  // 16: playhead.consensus.v1.ConsensusService.StreamMessages:input_type -> playhead.consensus.v1.MessageBatch
+	2,  // 17: playhead.consensus.v1.ConsensusService.StreamMessages:output_type -> playhead.consensus.v1.StreamEnd
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1328,8 +1498,8 @@ func file_consensuspb_consensus_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

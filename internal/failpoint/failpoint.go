@@ -79,6 +79,10 @@ const (
 	RemovalOfAnyIndex          Name = "removal-of-any-index"
 	AdditionBeforeRelease      Name = "addition-before-release"
 	DiskOfEarlierGeneration    Name = "disk-of-earlier-generation"
+	ResumeByName               Name = "resume-by-name"
+	UnsyncedSnapshotFile       Name = "unsynced-snapshot-file"
+	RetentionIgnoresProgress   Name = "retention-ignores-progress"
+	VoteWhileLagging           Name = "vote-while-lagging"
 )
 
 // ChooseValue returns injected if name is active, and otherwise normal.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Scrubber verifies the checksums of an open database. It reads the files itself, because the block cache hides damage.
@@ -57,11 +58,16 @@ func (s Scrubber) runCheck(check func(*pebble.DB) error) error {
 	switch err := s.UseDatabase(check); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil // A compaction has replaced the file.
-	case pebble.IsCorruptionError(err), record.IsInvalidRecord(err):
+	case IsCorruption(err):
 		return s.DescribeDamage(err)
 	default:
 		return err
 	}
+}
+
+// IsCorruption reports whether err means that a table or a manifest has failed its checksums.
+func IsCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || record.IsInvalidRecord(err)
 }
 
 func (s Scrubber) checkTable(name string) error {
@@ -69,11 +75,16 @@ func (s Scrubber) checkTable(name string) error {
 	if err != nil {
 		return err
 	}
+	return CheckTable(file, s.Comparer)
+}
+
+// CheckTable verifies the checksums of the table in file, and closes file.
+func CheckTable(file vfs.File, comparer *pebble.Comparer) error {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return cmp.Or(err, file.Close())
 	}
-	options := &pebble.Options{Comparer: s.Comparer}
+	options := &pebble.Options{Comparer: comparer}
 	options.EnsureDefaults()
 	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
 	if err != nil {

@@ -7,7 +7,9 @@ package index
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -24,8 +26,9 @@ const DefaultCacheBytes = 32 << 20
 
 const memTableBytes = 16 << 20
 
-// Subdirectories. A received snapshot moves through all three in this order.
+// Subdirectories. outgoingDirectory holds checkpoints, and a received snapshot moves through the others in this order.
 const (
+	outgoingDirectory = "outgoing"
 	incomingDirectory = "incoming"
 	completeDirectory = "complete"
 	currentDirectory  = "current"
@@ -41,6 +44,8 @@ type Config struct {
 	database.Config
 	// CacheBytes is the size of the block cache. 0 selects DefaultCacheBytes.
 	CacheBytes int64
+	// IsDeterministic makes Flush run all compactions, so that the files depend only on the calls. It is for simulations.
+	IsDeterministic bool
 }
 
 // Index is one replica of the state machine. Reads are safe from any goroutine,
@@ -59,17 +64,20 @@ type Index struct {
 	presence presenceCache
 	// minReadableIndex is the highest applied index of a discarded database.
 	minReadableIndex uint64
-	// snapshots is the set of open *pebble.Snapshot, which must close before db.
-	snapshots sync.Map
+	checkpointCount  atomic.Uint64
 }
 
 // Open opens or creates the index. A damaged index is quarantined and replaced by an empty one.
 func Open(config Config) (*Index, error) {
 	index := &Index{config: config}
-	if err := config.FS.RemoveAll(config.Join(incomingDirectory).Directory); err != nil {
+	err := config.FS.RemoveAll(config.Join(outgoingDirectory).Directory)
+	if source, _ := index.FindPartialSnapshot(); source == 0 {
+		err = errors.Join(err, index.RemovePartialSnapshot())
+	}
+	if err != nil {
 		return nil, err
 	}
-	err := index.openLocked()
+	err = index.openLocked()
 	if errors.Is(err, database.ErrDamaged) {
 		err = index.Discard(err)
 	}
@@ -86,6 +94,7 @@ func (x *Index) newOptions() *pebble.Options {
 		MemTableSize:                failpoint.ChooseValue(failpoint.SmallBuffers, uint64(memTableBytes), 256<<10),
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
+		DisableAutomaticCompactions: x.config.IsDeterministic,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -116,7 +125,31 @@ func (x *Index) openLocked() (err error) {
 func (x *Index) GetState() *model.State { return x.state.Load() }
 
 // Flush makes everything applied so far durable.
-func (x *Index) Flush() error { return x.useDatabase((*pebble.DB).Flush) }
+func (x *Index) Flush() error { return x.useDatabase(x.flushDatabase) }
+
+func (x *Index) flushDatabase(db *pebble.DB) error {
+	const maxDeterministicSublevels = 6
+	if err := db.Flush(); err != nil || !x.config.IsDeterministic || db.Metrics().Levels[0].Sublevels < maxDeterministicSublevels {
+		return err
+	}
+	return compactAll(db)
+}
+
+// CompactAll rewrites the whole index without its deleted keys.
+func (x *Index) CompactAll() error { return x.useDatabase(compactAll) }
+
+func compactAll(db *pebble.DB) error {
+	return db.Compact(context.Background(), []byte{0}, []byte{math.MaxUint8}, false)
+}
+
+// MeasureBytes returns the size of the tables, or 0 while the index is closed.
+func (x *Index) MeasureBytes() (byteCount uint64) {
+	_ = x.useDatabase(func(db *pebble.DB) error {
+		byteCount = uint64(db.Metrics().Total().TablesSize)
+		return nil
+	})
+	return byteCount
+}
 
 // CheckFiles calls database.Scrubber.CheckFiles.
 func (x *Index) CheckFiles(throttle func(byteCount int) error) error {
@@ -149,9 +182,6 @@ func (x *Index) Close() error {
 func (x *Index) closeLocked() error {
 	if x.db == nil {
 		return nil
-	}
-	for snapshot := range x.snapshots.Range {
-		x.closeSnapshot(snapshot.(*pebble.Snapshot))
 	}
 	db := x.db
 	x.db, x.presence = nil, presenceCache{}

@@ -2,10 +2,8 @@ package index_test
 
 import (
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -92,16 +90,8 @@ func BenchmarkPackedIndexSize(b *testing.B) {
 		x.applyAll(commands...)
 	}
 	require.Equal(b, x.GetState().EntryCount, x.GetState().ColdTier.EntryCount)
-	snapshot, err := x.OpenSnapshot()
-	require.NoError(b, err)
-	installSnapshot(b, snapshot, x) // The copy has no deletion markers, as after a compaction.
-	var indexBytes int64
-	require.NoError(b, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && filepath.Ext(info.Name()) == ".sst" {
-			indexBytes += info.Size()
-		}
-		return err
-	}))
+	require.NoError(b, x.CompactAll())
+	indexBytes := x.MeasureBytes()
 	b.ReportMetric(float64(indexBytes)/float64(b.N), "bytes/title")
 	b.ReportMetric(float64(indexBytes)/float64(x.GetState().ColdTier.PackCount), "bytes/pack")
 }

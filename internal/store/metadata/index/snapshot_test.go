@@ -1,7 +1,10 @@
 package index_test
 
 import (
+	"errors"
+	"io"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"testing"
@@ -14,17 +17,48 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/index"
 )
 
-func installSnapshot(t require.TestingT, snapshot *index.Snapshot, target *testIndex) {
-	writer, err := target.NewSnapshotWriter()
+// copyFile passes the bytes of file through change, which may be nil.
+func copyFile(
+	t require.TestingT, checkpoint *index.Checkpoint, writer *index.SnapshotWriter, file index.File, change func([]byte),
+) error {
+	input, err := checkpoint.OpenFile(file.Name)
 	require.NoError(t, err)
-	for cursor := []byte{}; cursor != nil; {
-		var chunk []byte
-		chunk, cursor, err = snapshot.ReadChunk(cursor, 1000)
-		require.NoError(t, err)
-		require.Less(t, len(chunk), 1200)
-		require.NoError(t, writer.WriteChunk(chunk))
+	data, err := io.ReadAll(input)
+	require.NoError(t, errors.Join(err, input.Close()))
+	if change != nil {
+		change(data)
+	}
+	output, err := writer.CreateFile(file)
+	require.NoError(t, err)
+	_, err = output.Write(data)
+	require.NoError(t, err)
+	return writer.FinishFile(file, output)
+}
+
+func installSnapshot(t require.TestingT, checkpoint *index.Checkpoint, target *testIndex) {
+	writer, err := target.NewSnapshotWriter(1, checkpoint.Files)
+	require.NoError(t, err)
+	for _, file := range writer.MissingFiles {
+		require.NoError(t, copyFile(t, checkpoint, writer, file, nil))
 	}
 	require.NoError(t, writer.Install())
+}
+
+func TestSnapshotWriterRefusesEveryFlippedBitOfATable(t *testing.T) {
+	source, target := openIndex(t, vfs.NewMem(), 1), openIndex(t, vfs.NewMem(), 1)
+	source.commitUpload(testKey, source.newUpload(1, 1, 1))
+	checkpoint, err := source.OpenCheckpoint()
+	require.NoError(t, err)
+	require.True(t, source.HasCheckpoint())
+	writer, err := target.NewSnapshotWriter(1, checkpoint.Files)
+	require.NoError(t, err)
+	table := checkpoint.Files[slices.IndexFunc(checkpoint.Files, func(file index.File) bool { return path.Ext(file.Name) == ".sst" })]
+	for offset := range table.Size {
+		err := copyFile(t, checkpoint, writer, table, func(data []byte) { data[offset] ^= 1 << (offset % 8) })
+		require.ErrorIs(t, err, index.ErrCorruptFile, "offset %d of %d", offset, table.Size)
+	}
+	require.NoError(t, checkpoint.Close())
+	require.False(t, source.HasCheckpoint())
 }
 
 func TestPowerLossDuringSnapshotLeavesOldOrNewIndex(t *testing.T) {
@@ -32,7 +66,7 @@ func TestPowerLossDuringSnapshotLeavesOldOrNewIndex(t *testing.T) {
 	for segmentIndex := range uint32(100) {
 		source.commitUpload(testTitle.Key(segment.Track720p, segmentIndex), source.newUpload(1, 1, 1))
 	}
-	snapshot, err := source.OpenSnapshot()
+	snapshot, err := source.OpenCheckpoint()
 	require.NoError(t, err)
 	source.applyOne(index.RetireTitle{Title: testTitle})
 
@@ -55,11 +89,7 @@ func TestPowerLossDuringSnapshotLeavesOldOrNewIndex(t *testing.T) {
 		}
 		return nil
 	})), 0)
-	outdated, err := target.OpenSnapshot()
-	require.NoError(t, err)
 	installSnapshot(t, snapshot, target)
-	_, _, err = outdated.ReadChunk(nil, 1000)
-	require.ErrorIs(t, err, index.ErrUnavailable)
 	require.NoError(t, target.Close())
 
 	var entryCounts []int
@@ -67,6 +97,8 @@ func TestPowerLossDuringSnapshotLeavesOldOrNewIndex(t *testing.T) {
 		recovered := openIndex(t, crashed, 0)
 		entries := collectRecords(t, recovered.ScanEntries(segment.Key{}))
 		require.EqualValues(t, len(entries), recovered.GetState().EntryCount)
+		installSnapshot(t, snapshot, recovered) // It resumes with the files that the crash has left.
+		require.Len(t, collectRecords(t, recovered.ScanEntries(segment.Key{})), 100)
 		require.NoError(t, recovered.Close())
 		entryCounts = append(entryCounts, len(entries))
 	}

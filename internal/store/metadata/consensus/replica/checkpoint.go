@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 )
@@ -8,45 +10,57 @@ import (
 const (
 	// retentionTicks is how long after its last poll a peer defers log compaction.
 	retentionTicks = 10 * ticksPerSecond
-	// maxDeferredCompactions bounds the log while a recovering peer makes no progress.
-	maxDeferredCompactions = 64
+	// maxDeferredCheckpoints bounds the log while a recovering peer makes no progress.
+	maxDeferredCheckpoints = 64
+	// indexBytesPerLogByte is about the ratio of the speeds at which a node copies an index and applies a log. A log
+	// of that share of the index is always kept, so that a short absence costs no snapshot at any size.
+	indexBytesPerLogByte = 64
 )
 
-// checkpoint is the latest flush of the index. The log is compacted only through
-// the checkpoint before it, so that a follower that lags a little needs no snapshot.
-type checkpoint struct {
-	position raftlog.Position
+// checkpoints tracks the flushes of the index. The log is never compacted through
+// the latest one, so that a follower that lags a little needs no snapshot.
+type checkpoints struct {
+	// positions holds the applied position at each flush whose entries are in the log, oldest first.
+	positions []raftlog.Position
 	// dueBytes is the value of Metadata.AppendedBytes that triggers the next checkpoint.
-	dueBytes      uint64
-	deferredCount int
-	isBusy        bool
+	dueBytes uint64
+	isBusy   bool
 }
 
-func (r *Replica) loadCheckpoint() checkpoint {
-	return checkpoint{
-		position: raftlog.Position{Term: r.state.AppliedTerm, Index: r.state.AppliedIndex},
-		dueBytes: (r.Storage.Log.GetMetadata().AppendedBytes/r.CheckpointBytes + 1) * r.CheckpointBytes,
+func (r *Replica) loadCheckpoints() checkpoints {
+	return checkpoints{
+		positions: []raftlog.Position{{Term: r.state.AppliedTerm, Index: r.state.AppliedIndex}},
+		dueBytes:  (r.Storage.Log.GetMetadata().AppendedBytes/r.CheckpointBytes + 1) * r.CheckpointBytes,
 	}
 }
 
 func (r *Replica) startCheckpoint() {
-	if r.checkpoint.isBusy || r.Storage.Log.GetMetadata().AppendedBytes < r.checkpoint.dueBytes {
+	if r.checkpoints.isBusy || r.Storage.Log.GetMetadata().AppendedBytes < r.checkpoints.dueBytes {
 		return
 	}
 	if r.recovery != nil && r.recovery.snapshot != nil {
 		return // Installing the snapshot compacts the log itself.
 	}
-	r.checkpoint.isBusy = true
-	previous, next := r.checkpoint, r.loadCheckpoint()
+	r.checkpoints.isBusy = true
+	next := r.loadCheckpoints()
 	flushIndex := failpoint.ChooseValue(failpoint.CompactionBeforeFlush, r.Storage.Index.Flush, func() error { return nil })
-	r.Environment.StartJob(flushIndex, func() {
+	var indexBytes uint64
+	r.Environment.StartJob(func() error {
+		indexBytes = r.Storage.Index.MeasureBytes()
+		return flushIndex()
+	}, func() {
+		next.positions = slices.Concat(r.checkpoints.positions, next.positions)
 		compactedIndex := r.Storage.Log.GetMetadata().Compacted.Index
-		if previous.deferredCount < maxDeferredCompactions && r.isRetained(compactedIndex, previous.position.Index) {
-			next.deferredCount = previous.deferredCount + 1
-		} else if previous.position.Index > compactedIndex && r.isAppliedInRaft(previous.position.Index) {
-			r.writer.next.CompactThrough = previous.position
+		keptCount := 1 + int(indexBytes/indexBytesPerLogByte/r.CheckpointBytes)
+		for offset := len(next.positions) - 1 - keptCount; offset >= 0; offset-- {
+			position := next.positions[offset]
+			if position.Index > compactedIndex && r.isAppliedInRaft(position.Index) &&
+				!r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount) {
+				r.writer.next.CompactThrough, next.positions = position, next.positions[offset+1:]
+				break
+			}
 		}
-		r.writer.addCallback(func() { r.checkpoint = next })
+		r.writer.addCallback(func() { r.checkpoints = next })
 	})
 }
 
@@ -56,11 +70,14 @@ func (r *Replica) isAppliedInRaft(logIndex uint64) bool {
 	return r.voter == nil || logIndex <= r.voter.raft.BasicStatus().Applied
 }
 
-// isRetained reports whether a recovering peer will resume copying the log in [startIndex, endIndex).
-func (r *Replica) isRetained(startIndex, endIndex uint64) bool {
+// isRetained reports whether a recovering peer will resume copying the log in [startIndex, endIndex), and may defer
+// deferredCount checkpoints. Each byte of its snapshot earns it one of the log: a slower peer could never catch up.
+func (r *Replica) isRetained(startIndex, endIndex uint64, deferredCount int) bool {
 	for _, peer := range r.peers {
-		retainIndex := peer.poll.GetPoll().GetRetainIndex()
-		if peer.poll != nil && r.tick-peer.pollTick < retentionTicks && startIndex <= retainIndex && retainIndex < endIndex {
+		poll := peer.poll.GetPoll()
+		earnedCount := int(failpoint.ChooseValue(failpoint.RetentionIgnoresProgress, poll.GetCopiedBytes()/r.CheckpointBytes, 0))
+		if poll != nil && r.tick-peer.pollTick < retentionTicks && deferredCount <= maxDeferredCheckpoints+earnedCount &&
+			startIndex <= poll.GetRetainIndex() && poll.GetRetainIndex() < endIndex {
 			return true
 		}
 	}

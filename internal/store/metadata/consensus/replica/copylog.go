@@ -44,7 +44,7 @@ func (c *recovery) copyLog() {
 		return c.hasMissingEntries(reply) && reply.GetCompactedIndex() <= metadata.Commit
 	})
 	if source == nil {
-		c.startSnapshot()
+		c.isLagging = c.startSnapshot() && c.isLagging
 		return
 	}
 	c.fetch.source, c.fetch.timeoutTick = source.from, c.tick+requestTimeoutTicks
@@ -59,7 +59,7 @@ func (c *recovery) copyLog() {
 func (c *recovery) appendSlice(reply *pollReply) {
 	log, slice := c.Storage.Log, reply.GetSlice()
 	cursor := decodePosition(slice.GetPrevious())
-	if slice.GetPrevious() == nil || !log.Contains(cursor) || c.isForeign(reply.clusterID) {
+	if c.isLagging = false; slice.GetPrevious() == nil || !log.Contains(cursor) || c.isForeign(reply.clusterID) {
 		return
 	}
 	isNewerLog := reply.getLast().Compare(log.GetMetadata().Last) > 0
@@ -78,7 +78,7 @@ func (c *recovery) appendSlice(reply *pollReply) {
 			missing = append(missing, entry)
 		}
 	}
-	c.fetch.cursor = cursor
+	c.fetch.cursor, c.isLagging = cursor, cursor.Index < reply.GetCommitIndex()
 	c.writer.appendEntries(missing)
 	hardState := &c.writer.next.HardState
 	hardState.Term = max(hardState.Term, reply.GetTerm())

@@ -1,28 +1,61 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// snapshotSilenceTicks without a message from the source abandon a partial snapshot.
-const snapshotSilenceTicks = 3 * ticksPerSecond
+const (
+	// snapshotSilenceTicks without a message from the source interrupt a snapshot.
+	snapshotSilenceTicks = 3 * ticksPerSecond
+	// transferCount files are copied at a time, each with one chunk in flight.
+	transferCount = 4
+	// The source of a partial snapshot is awaited for as long as a new copy of it would take, up to maxResumeTicks.
+	copiedBytesPerTick = 100e6 / int64(ticksPerSecond)
+	maxResumeTicks     = 60 * ticksPerSecond
+)
 
-// incomingSnapshot copies a peer's index one chunk at a time.
+// snapshotProgress outlasts the attempts to copy a snapshot.
+type snapshotProgress struct {
+	// partialSource is the node whose files the index directory holds, or 0.
+	partialSource model.NodeID
+	// copiedBytes is the part of the latest snapshot that has arrived.
+	copiedBytes, totalBytes int64
+	// unreadableSources have failed to supply their files.
+	unreadableSources model.NodeSet
+	// sourceDeadlineTick ends the wait for a better source. It is 0 if there is no wait.
+	sourceDeadlineTick int
+}
+
+// incomingSnapshot is one attempt to copy a checkpoint of a peer's index.
 type incomingSnapshot struct {
+	id              uint64
 	source          model.NodeID
 	minAppliedIndex uint64
-	// request is sent at requestTick unless chunk holds its answer.
-	request     *consensuspb.SnapshotRequest
+	// writer is nil until the transfer without a file name has fetched the list of files.
+	writer    *index.SnapshotWriter
+	transfers []*fileTransfer
+	// progressTick is the time of the latest chunk. On a slow link, the others are queued behind it.
+	progressTick int
+	// isEnding is set once the job that installs or closes the snapshot has started.
+	isInterrupted, isEnding bool
+}
+
+type fileTransfer struct {
+	index.File
+	// The chunk at offset was requested at requestTick, and is set once it has arrived.
+	offset      int64
 	requestTick int
 	chunk       *consensuspb.SnapshotChunk
-	// writer is opened by the first job, and belongs to the job while isBusy.
-	writer *index.SnapshotWriter
+	// output belongs to the job while isBusy.
+	output vfs.File
 	isBusy bool
 }
 
@@ -32,68 +65,187 @@ func (c *recovery) isSnapshotUseful(appliedIndex uint64) bool {
 	return appliedIndex > c.state.AppliedIndex && appliedIndex >= c.Storage.Log.GetMetadata().Compacted.Index
 }
 
-func (c *recovery) startSnapshot() {
-	source := c.selectSource(func(reply *pollReply) bool { return c.isRecent(reply) && c.isSnapshotUseful(reply.GetAppliedIndex()) })
-	if source != nil {
-		c.snapshot = &incomingSnapshot{
-			source: source.from, minAppliedIndex: source.GetAppliedIndex(), request: &consensuspb.SnapshotRequest{},
-		}
-		c.Logger.Info("copying an index snapshot", "source", c.snapshot.source, "applied_index", c.snapshot.minAppliedIndex)
-		c.fetch = logFetch{}
+// selectSnapshotSource prefers the source of a partial snapshot, and then a follower, whose link carries no commits of others.
+func (c *recovery) selectSnapshotSource() (source *pollReply, isPreferred bool) {
+	isUseful := func(reply *pollReply) bool { return c.isRecent(reply) && c.isSnapshotUseful(reply.GetAppliedIndex()) }
+	newest := c.selectSource(isUseful)
+	selectReadable := func(isSelected func(*pollReply) bool) *pollReply {
+		return c.selectSource(func(reply *pollReply) bool {
+			return isUseful(reply) && reply.hasStarted == newest.hasStarted && !c.unreadableSources.Contains(reply.from) && isSelected(reply)
+		})
 	}
+	if source := selectReadable(func(reply *pollReply) bool { return reply.from == c.partialSource }); source != nil {
+		return source, true
+	}
+	follower := selectReadable(func(reply *pollReply) bool { return !reply.GetIsLeader() })
+	isResumable := c.partialSource != 0 && !c.unreadableSources.Contains(c.partialSource)
+	return cmp.Or(follower, selectReadable(func(*pollReply) bool { return true }), newest), follower != nil && !isResumable
 }
 
-func (c *recovery) handleChunk(from model.NodeID, chunk *consensuspb.SnapshotChunk) {
-	if snapshot := c.snapshot; snapshot != nil && from == snapshot.source && proto.Equal(chunk.GetRequest(), snapshot.request) {
-		snapshot.chunk = chunk
+// startSnapshot reports whether any peer has a useful one.
+func (c *recovery) startSnapshot() bool {
+	source, isPreferred := c.selectSnapshotSource()
+	if source == nil {
+		return false
+	}
+	waitTicks := 2 * pollTicks
+	if c.unreadableSources.Contains(source.from) {
+		waitTicks = snapshotSilenceTicks
+	} else if c.partialSource != 0 && !c.unreadableSources.Contains(c.partialSource) {
+		waitTicks += min(int(c.copiedBytes/copiedBytesPerTick), maxResumeTicks)
+	}
+	if c.sourceDeadlineTick = cmp.Or(c.sourceDeadlineTick, c.tick+waitTicks); !isPreferred && c.tick < c.sourceDeadlineTick {
+		return true
+	}
+	c.Logger.Info("copying an index snapshot", "source", source.from, "applied_index", source.GetAppliedIndex())
+	c.fetch, c.sourceDeadlineTick = logFetch{}, 0
+	c.snapshot = &incomingSnapshot{id: generateID(c.Random), source: source.from, minAppliedIndex: source.GetAppliedIndex()}
+	c.startTransfer(index.File{})
+	return true
+}
+
+func (c *recovery) startTransfer(file index.File) {
+	transfer := &fileTransfer{File: file}
+	c.snapshot.transfers = append(c.snapshot.transfers, transfer)
+	c.requestChunk(transfer, false)
+}
+
+func (c *recovery) requestChunk(transfer *fileTransfer, isCorrupt bool) {
+	transfer.requestTick = c.tick
+	c.sendMessage(c.snapshot.source, &consensuspb.Message{Body: &consensuspb.Message_SnapshotRequest{
+		SnapshotRequest: &consensuspb.SnapshotRequest{
+			SnapshotId: c.snapshot.id, File: transfer.Name, IsCorrupt: isCorrupt,
+			Offset: transfer.offset, RemainingBytes: uint64(transfer.Size - transfer.offset),
+		},
+	}})
+}
+
+func (c *recovery) handleChunk(chunk *consensuspb.SnapshotChunk) {
+	snapshot, request := c.snapshot, chunk.GetRequest()
+	if snapshot == nil || request.GetSnapshotId() != snapshot.id {
+		return
+	}
+	if chunk.GetFailure() == consensuspb.SnapshotChunk_UNREADABLE {
+		c.unreadableSources |= model.NewNodeSet(snapshot.source)
+	}
+	snapshot.isInterrupted = snapshot.isInterrupted || chunk.GetFailure() != consensuspb.SnapshotChunk_NONE
+	for _, transfer := range snapshot.transfers {
+		if transfer.Name == request.GetFile() && transfer.offset == request.GetOffset() {
+			transfer.chunk, snapshot.progressTick = chunk, c.tick
+		}
 	}
 }
 
 func (c *recovery) continueSnapshot() {
-	snapshot, chunk := c.snapshot, c.snapshot.chunk
+	snapshot := c.snapshot
+	snapshot.isInterrupted = snapshot.isInterrupted || c.tick-c.peers[snapshot.source].lastMessageTick > snapshotSilenceTicks
+	for w := snapshot.writer; w != nil && len(w.MissingFiles) > 0 && len(snapshot.transfers) < transferCount; {
+		c.startTransfer(w.MissingFiles[0])
+		w.MissingFiles = w.MissingFiles[1:]
+	}
 	switch {
-	case snapshot.isBusy:
-	case chunk.GetSnapshotId() != 0 && c.isSnapshotUseful(chunk.GetMinAppliedIndex()):
-		c.storeChunk(chunk)
-	case chunk != nil || c.tick-c.peers[snapshot.source].lastMessageTick > snapshotSilenceTicks:
-		c.Logger.Warn("abandoning a partial index snapshot", "source", snapshot.source)
-		snapshot.isBusy = true
-		c.Environment.StartJob(snapshot.closeWriter, func() { c.snapshot = nil })
-	case c.tick >= snapshot.requestTick:
-		c.requestChunk()
-	}
-}
-
-func (c *recovery) requestChunk() {
-	c.snapshot.requestTick = c.tick + requestTimeoutTicks
-	body := &consensuspb.Message_SnapshotRequest{SnapshotRequest: c.snapshot.request}
-	c.sendMessage(c.snapshot.source, &consensuspb.Message{Body: body})
-}
-
-// storeChunk writes chunk while the source reads the next one.
-func (c *recovery) storeChunk(chunk *consensuspb.SnapshotChunk) {
-	snapshot, isLast := c.snapshot, len(chunk.GetNextCursor()) == 0
-	snapshot.isBusy, snapshot.chunk = true, nil
-	snapshot.request = &consensuspb.SnapshotRequest{SnapshotId: chunk.GetSnapshotId(), Cursor: chunk.GetNextCursor()}
-	onDone := c.installSnapshot
-	if !isLast {
-		c.requestChunk()
-		onDone = func() { snapshot.isBusy = false }
-	}
-	c.Environment.StartJob(func() (err error) {
-		if snapshot.writer == nil {
-			if snapshot.writer, err = c.Storage.Index.NewSnapshotWriter(); err != nil {
-				return err
-			}
+	case snapshot.isEnding:
+	case len(snapshot.transfers) == 0:
+		c.installSnapshot()
+	case !snapshot.isInterrupted:
+		for _, transfer := range snapshot.transfers {
+			c.continueTransfer(transfer)
 		}
-		return snapshot.writer.WriteChunk(chunk.GetRecords())
-	}, onDone)
+	case !slices.ContainsFunc(snapshot.transfers, func(transfer *fileTransfer) bool { return transfer.isBusy }):
+		c.Logger.Warn("the copy of an index snapshot was interrupted", "source", snapshot.source, "copied_bytes", c.copiedBytes)
+		snapshot.isEnding = true
+		c.Environment.StartJob(snapshot.close, func() { c.snapshot = nil })
+	}
+}
+
+func (c *recovery) continueTransfer(transfer *fileTransfer) {
+	switch {
+	case transfer.isBusy:
+	case transfer.chunk == nil:
+		if c.tick-max(transfer.requestTick, c.snapshot.progressTick) >= requestTimeoutTicks {
+			c.requestChunk(transfer, false)
+		}
+	case transfer.Name != "":
+		c.storeChunk(transfer)
+	case c.isSnapshotUseful(transfer.chunk.GetMinAppliedIndex()):
+		c.openWriter(transfer)
+	default:
+		c.snapshot.isInterrupted = true
+	}
+}
+
+func (c *recovery) openWriter(listing *fileTransfer) {
+	snapshot := c.snapshot
+	var files []index.File
+	for _, file := range listing.chunk.GetFiles() {
+		files = append(files, index.File{Name: file.GetName(), Size: file.GetSize(), ModificationTime: file.GetModificationTime()})
+	}
+	listing.isBusy, c.partialSource = true, snapshot.source
+	var writer *index.SnapshotWriter
+	c.Environment.StartJob(func() (err error) {
+		writer, err = c.Storage.Index.NewSnapshotWriter(snapshot.source, files)
+		return err
+	}, func() {
+		snapshot.writer, snapshot.transfers = writer, nil
+		c.totalBytes, c.copiedBytes = sumSizes(files), sumSizes(files)-sumSizes(writer.MissingFiles)
+		if c.copiedBytes > 0 {
+			c.Logger.Info("resuming an index snapshot", "copied_bytes", c.copiedBytes, "total_bytes", c.totalBytes)
+		}
+	})
+}
+
+func sumSizes(files []index.File) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.Size
+	}
+	return byteCount
+}
+
+// storeChunk writes the chunk of transfer while the source reads the next one.
+func (c *recovery) storeChunk(transfer *fileTransfer) {
+	snapshot, data := c.snapshot, transfer.chunk.GetData()
+	transfer.isBusy, transfer.chunk = true, nil
+	transfer.offset, c.copiedBytes = transfer.offset+int64(len(data)), c.copiedBytes+int64(len(data))
+	isLast := transfer.offset >= transfer.Size
+	if !isLast {
+		c.requestChunk(transfer, false)
+	}
+	var corruption error
+	c.Environment.StartJob(func() error {
+		err := transfer.writeChunk(snapshot.writer, data, isLast)
+		if errors.Is(err, index.ErrCorruptFile) {
+			corruption, err = err, nil
+		}
+		return err
+	}, func() {
+		if transfer.isBusy = false; corruption != nil {
+			c.Logger.Warn("a peer has sent a corrupt file of its index", "source", snapshot.source, "error", corruption)
+			c.requestChunk(transfer, true)
+			snapshot.isInterrupted, c.unreadableSources = true, c.unreadableSources|model.NewNodeSet(snapshot.source)
+		} else if isLast {
+			snapshot.transfers = slices.DeleteFunc(snapshot.transfers, func(other *fileTransfer) bool { return other == transfer })
+		}
+	})
+}
+
+func (t *fileTransfer) writeChunk(writer *index.SnapshotWriter, data []byte, isLast bool) (err error) {
+	if t.output == nil {
+		if t.output, err = writer.CreateFile(t.File); err != nil {
+			return err
+		}
+	}
+	if _, err := t.output.Write(data); err != nil || !isLast {
+		return err
+	}
+	defer func() { t.output = nil }()
+	return writer.FinishFile(t.File, t.output)
 }
 
 // installSnapshot replaces the index and then aligns the log with it. After a
 // crash between the two, storage.Open aligns the log.
 func (c *recovery) installSnapshot() {
 	writer := c.snapshot.writer
+	c.snapshot.isEnding = true
 	c.Environment.StartJob(func() error {
 		if err := errors.Join(writer.Install(), c.Storage.RecordClusterID()); err != nil {
 			return err
@@ -103,16 +255,24 @@ func (c *recovery) installSnapshot() {
 	}, func() {
 		c.Storage.AlignUpdate(&c.writer.next)
 		c.writer.addCallback(func() {
-			c.snapshot = nil
+			c.snapshot, c.partialSource, c.isLagging = nil, 0, true
 			c.refreshState()
+			c.checkpoints = c.loadCheckpoints()
 		})
 	})
 }
 
-func (s *incomingSnapshot) closeWriter() error {
-	writer := s.writer
-	if s.writer = nil; writer == nil {
-		return nil
+// removePartialSnapshot frees the files of a snapshot that the recovery has not needed.
+func (c *recovery) removePartialSnapshot() {
+	c.isFinishing, c.partialSource = true, 0
+	c.Environment.StartJob(c.Storage.Index.RemovePartialSnapshot, func() { c.isFinishing = false })
+}
+
+func (s *incomingSnapshot) close() (err error) {
+	for _, transfer := range s.transfers {
+		if transfer.output != nil {
+			err, transfer.output = errors.Join(err, transfer.output.Close()), nil
+		}
 	}
-	return writer.Close()
+	return err
 }

@@ -55,7 +55,7 @@ func (c *recovery) newPoll() *consensuspb.Message {
 	commitIndex := c.Storage.Log.GetMetadata().Commit
 	poll := &consensuspb.Poll{
 		Round: c.round, CommitIndex: commitIndex, RetainIndex: commitIndex, PolledNodes: uint32(c.getPolledNodes()),
-		IsBlank: c.writer.next.HardState.IsBlank, MinSyncedCommit: c.getMinSyncedCommit(),
+		IsBlank: c.writer.next.HardState.IsBlank, MinSyncedCommit: c.getMinSyncedCommit(), CopiedBytes: uint64(c.copiedBytes),
 	}
 	if c.snapshot != nil {
 		poll.RetainIndex = max(commitIndex, c.snapshot.minAppliedIndex)

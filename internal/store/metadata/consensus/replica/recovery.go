@@ -37,8 +37,12 @@ type recovery struct {
 	// acceptedRound is the round in which AcceptLoss found a majority lost, or nil.
 	acceptedRound *uint64
 
-	fetch       logFetch
-	snapshot    *incomingSnapshot
+	fetch    logFetch
+	snapshot *incomingSnapshot
+	snapshotProgress
+	// isLagging is set from a snapshot or a slice that ends before its source's log, until the node has caught up.
+	// A voter would no longer keep its peers from compacting that log, and would delay its clients.
+	isLagging   bool
 	isFinishing bool
 }
 
@@ -62,7 +66,7 @@ func (c *recovery) advance() {
 	metadata := c.Storage.Log.GetMetadata()
 	c.writer.isCommitDue = true
 	if c.isFinishing || c.writer.isBusy || c.writer.needsWrite(metadata.HardState) ||
-		c.applier.isBusy || len(c.applier.entries) > 0 || c.checkpoint.isBusy {
+		c.applier.isBusy || len(c.applier.entries) > 0 || c.checkpoints.isBusy {
 		return
 	}
 	if c.snapshot != nil {
@@ -87,6 +91,8 @@ func (c *recovery) advance() {
 		mayAwaitEpoch := c.tick-c.startTick < silenceTicks && c.findOrigin() != storage.Original
 		c.canRead = c.canRead || c.hasCaughtUpWithMajority() && !mayAwaitEpoch
 		switch method := c.findCompletedMethod(); {
+		case method != "" && c.partialSource != 0:
+			c.removePartialSnapshot()
 		case method != "":
 			c.finish(method)
 		case c.tick < c.creationEndTick && c.canCreateCluster():
@@ -125,6 +131,7 @@ func (c *recovery) getNodesWithNewerIndex() model.NodeSet {
 func (c *recovery) findCompletedMethod() string {
 	isMember := c.state.GetMemberSet().Contains(c.ID)
 	switch {
+	case c.isLagging && !failpoint.IsActive(failpoint.VoteWhileLagging):
 	case c.resumeIndex > 0:
 		hasNoSource := c.tick-c.startTick > silenceTicks && c.selectRepliers(c.hasMissingEntries) == 0
 		if c.state.AppliedIndex >= c.resumeIndex || hasNoSource {

@@ -70,7 +70,7 @@ type Config struct {
 	// OnChanges is called from a job after each change of the index, in order.
 	OnChanges func(index.Changes)
 	// CheckpointBytes is the log growth between index flushes. The log keeps one to
-	// two times this much.
+	// two times this much, and more for a large index.
 	CheckpointBytes uint64
 	// ChunkBytes is the size of the log slices and snapshot chunks sent to peers.
 	ChunkBytes int
@@ -118,7 +118,7 @@ type Replica struct {
 	writer      logWriter
 	applier     applier
 	stability   stability
-	checkpoint  checkpoint
+	checkpoints checkpoints
 	proposals   proposalQueue
 }
 
@@ -137,8 +137,9 @@ func New(config Config) *Replica {
 	}
 	r.writer.next.HardState = config.Storage.Log.GetMetadata().HardState
 	r.initialCommit = r.writer.next.HardState.Commit
-	r.checkpoint = r.loadCheckpoint()
+	r.checkpoints = r.loadCheckpoints()
 	r.recovery = newRecovery(r, 0)
+	r.recovery.partialSource, r.recovery.copiedBytes = config.Storage.Index.FindPartialSnapshot()
 	return r
 }
 
@@ -150,14 +151,14 @@ func generateID(random *rand.Rand) uint64 { return 1 + random.Uint64N(math.MaxUi
 func (r *Replica) Err() error { return r.err }
 
 // Close releases open snapshots. No job may be running.
-func (r *Replica) Close() error {
-	for id := range r.peers {
-		r.peers[id].closeSnapshot()
+func (r *Replica) Close() (err error) {
+	for _, peer := range r.peers {
+		err = errors.Join(err, peer.snapshot.close())
 	}
 	if r.recovery != nil && r.recovery.snapshot != nil {
-		return r.recovery.snapshot.closeWriter()
+		err = errors.Join(err, r.recovery.snapshot.close())
 	}
-	return nil
+	return err
 }
 
 // Tick advances time by TickInterval.
@@ -223,7 +224,7 @@ func (r *Replica) Step(message *consensuspb.Message) {
 		}
 	case *consensuspb.Message_SnapshotChunk:
 		if r.recovery != nil {
-			r.recovery.handleChunk(getSender(message), body.SnapshotChunk)
+			r.recovery.handleChunk(body.SnapshotChunk)
 		}
 	}
 }

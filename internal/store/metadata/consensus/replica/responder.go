@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
@@ -11,16 +9,6 @@ import (
 )
 
 // This file answers recovering peers. A node does so even while it is recovering itself.
-
-// outgoingSnapshot is a snapshot that one peer is copying.
-type outgoingSnapshot struct {
-	id              uint64
-	minAppliedIndex uint64
-	// view is opened by the first job, and belongs to the job while isBusy.
-	view        *index.Snapshot
-	requestTick int
-	isBusy      bool
-}
 
 func (r *Replica) handlePoll(message *consensuspb.Message) {
 	from := getSender(message)
@@ -66,6 +54,7 @@ func (r *Replica) answerPoll(message *consensuspb.Message) {
 		RemovedNodes:       uint32(r.state.RemovedNodes),
 		IsBlank:            metadata.IsBlank,
 		Origin:             uint32(r.origin),
+		IsLeader:           r.voter != nil && r.voter.isLeader(),
 	}
 	for id := range r.peers {
 		reply.Addresses = append(reply.Addresses, r.getAddress(model.NodeID(id)))
@@ -94,56 +83,4 @@ func (r *Replica) readLogSlice(poll *consensuspb.Poll, last raftlog.Position) *c
 		slice.Entries = append(slice.Entries, mustMarshal(entry))
 	}
 	return slice
-}
-
-func (r *Replica) handleSnapshotRequest(message *consensuspb.Message) {
-	peer, request := &r.peers[getSender(message)], message.GetSnapshotRequest()
-	if peer.snapshot != nil && peer.snapshot.isBusy {
-		return
-	}
-	if request.GetSnapshotId() == 0 {
-		peer.closeSnapshot()
-		peer.snapshot = &outgoingSnapshot{id: generateID(r.Random), minAppliedIndex: r.state.AppliedIndex}
-	}
-	snapshot, chunk := peer.snapshot, &consensuspb.SnapshotChunk{Request: request}
-	reply := &consensuspb.Message{Body: &consensuspb.Message_SnapshotChunk{SnapshotChunk: chunk}}
-	if request.GetSnapshotId() != 0 && (snapshot == nil || snapshot.id != request.GetSnapshotId()) {
-		r.sendReply(message, reply)
-		return
-	}
-	snapshot.isBusy = true
-	r.Environment.StartJob(func() error { return r.fillChunk(snapshot, chunk) }, func() {
-		snapshot.isBusy, snapshot.requestTick = false, r.tick
-		r.sendReply(message, reply)
-	})
-}
-
-// fillChunk leaves chunk.SnapshotId 0 if the index was replaced under the snapshot.
-func (c *Config) fillChunk(snapshot *outgoingSnapshot, chunk *consensuspb.SnapshotChunk) (err error) {
-	if snapshot.view == nil {
-		if snapshot.view, err = c.Storage.Index.OpenSnapshot(); err != nil {
-			return err
-		}
-	}
-	chunk.Records, chunk.NextCursor, err = snapshot.view.ReadChunk(chunk.GetRequest().GetCursor(), c.ChunkBytes)
-	if errors.Is(err, index.ErrUnavailable) {
-		return nil
-	}
-	chunk.SnapshotId, chunk.MinAppliedIndex = snapshot.id, snapshot.minAppliedIndex
-	return err
-}
-
-func (r *Replica) expireSnapshots() {
-	for id := range r.peers {
-		if snapshot := r.peers[id].snapshot; snapshot != nil && !snapshot.isBusy && r.tick-snapshot.requestTick > retentionTicks {
-			r.peers[id].closeSnapshot()
-		}
-	}
-}
-
-func (p *peer) closeSnapshot() {
-	if p.snapshot != nil && p.snapshot.view != nil {
-		p.snapshot.view.Close()
-	}
-	p.snapshot = nil
 }

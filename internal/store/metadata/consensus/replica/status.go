@@ -108,7 +108,8 @@ func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 	}
 	switch {
 	case c.snapshot != nil:
-		return NoBlocker, fmt.Sprintf("copying the index from store node %d", c.snapshot.source)
+		return NoBlocker, fmt.Sprintf("copying the index from store node %d (%d%%)",
+			c.snapshot.source, 100*min(c.copiedBytes, c.totalBytes)/max(c.totalBytes, 1))
 	case !c.hasReplayed:
 		return NoBlocker, "replaying the log"
 	case c.state.RemovedNodes.Contains(c.ID) && !metadata.IsBlank:

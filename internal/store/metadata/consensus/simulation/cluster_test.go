@@ -38,6 +38,8 @@ type cluster struct {
 	// Probabilities per message or disk operation.
 	lossRate, duplicationRate, longDelayRate float64
 	checkpointBytes                          uint64
+	// chunkSizes holds the values from which each start draws its replica.Config.ChunkBytes.
+	chunkSizes []int
 
 	// restoreCount identifies the history. No message or receipt outlives a restore, which stops all nodes.
 	restoreCount int
@@ -52,7 +54,7 @@ type cluster struct {
 func simulate(seed uint64, nodeCount int, logger *slog.Logger, scenario func(*cluster)) (sim *cluster, violation error) {
 	sim = &cluster{
 		random: rand.New(rand.NewPCG(seed, 0)), logger: logger, trace: fnv.New64a(),
-		checker: newChecker(), coverage: map[string]int{}, urlDigests: map[url]segment.Digest{},
+		checker: newChecker(), coverage: map[string]int{}, urlDigests: map[url]segment.Digest{}, chunkSizes: []int{1 << 10, 16 << 10},
 	}
 	sim.checkpointBytes = pickOne[uint64](sim, 2<<10, 8<<10, 1<<20)
 	defer func() {
@@ -147,6 +149,10 @@ func (sim *cluster) requireProgress(description string, isDone func() bool) {
 func (sim *cluster) transmit(address string, message *consensuspb.Message) {
 	encoded, err := proto.Marshal(message)
 	requireNoError(err)
+	if chunk := message.GetSnapshotChunk(); chunk != nil { // Files hold the wall-clock times of their creation.
+		encoded = fmt.Append(nil, len(encoded), chunk.GetRequest().GetFile())
+		sim.coverage["snapshot bytes"] += len(chunk.GetData())
+	}
 	fmt.Fprintf(sim.trace, "%d%s", sim.now, encoded)
 	from, receiver := model.NodeID(message.GetFrom()), sim.nodes[message.GetTo()-1]
 	if sim.blockedLinks[from].Contains(receiver.id) || sim.drawBool(sim.lossRate) ||

@@ -23,6 +23,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.RestoreKeepsEpoch, failpoint.UncommittedEntryKeepsEpoch, failpoint.LogWithoutHistory,
 	failpoint.ErasureBeforeFlush,
 	failpoint.RemovalOfAnyIndex, failpoint.AdditionBeforeRelease, failpoint.DiskOfEarlierGeneration,
+	failpoint.ResumeByName, failpoint.UnsyncedSnapshotFile, failpoint.RetentionIgnoresProgress, failpoint.VoteWhileLagging,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

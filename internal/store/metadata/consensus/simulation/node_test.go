@@ -86,7 +86,7 @@ func (n *node) start() {
 	}
 	logger := n.logger.With("node", n.id)
 	opened, err := storage.Open(storage.Config{
-		ID: n.id, FS: n.disk, Directory: dataDirectory, Logger: logger, IsRestored: n.isRestoreDeclared,
+		ID: n.id, FS: n.disk, Directory: dataDirectory, Logger: logger, IsRestored: n.isRestoreDeclared, IsDeterministic: true,
 		GetFileID: func(string) (uint64, error) { return n.copyCount, nil },
 	})
 	if errors.Is(err, storage.ErrAbandoned) && n.hasAbandonedDisk {
@@ -98,7 +98,7 @@ func (n *node) start() {
 	p.replica = replica.New(replica.Config{
 		ID: n.id, Peers: n.peers, Storage: opened, Environment: p, Logger: logger,
 		Random:    rand.New(rand.NewPCG(n.random.Uint64(), 0)),
-		OnChanges: p.checkChanges, CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.cluster, 1<<10, 16<<10),
+		OnChanges: p.checkChanges, CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.cluster, n.chunkSizes...),
 	})
 	n.process, p.status = p, p.replica.GetStatus()
 	p.scheduleTick(n.drawDuration(replica.TickInterval))

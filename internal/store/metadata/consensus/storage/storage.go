@@ -24,8 +24,9 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
-	// CacheBytes is passed to index.Config.
-	CacheBytes int64
+	// CacheBytes and IsDeterministic are passed to index.Config.
+	CacheBytes      int64
+	IsDeterministic bool
 	// CanDiscardLog states that the cluster tolerates the loss of a node. If it is
 	// false, a damaged log is an error, because it may hold the only copy of a commit.
 	CanDiscardLog bool
@@ -82,7 +83,9 @@ func (s *Storage) configureDatabase(name string, damage *atomic.Pointer[error]) 
 func (s *Storage) configureLog() database.Config { return s.configureDatabase("log", &s.logDamage) }
 
 func (s *Storage) openIndex() (err error) {
-	s.Index, err = index.Open(index.Config{Config: s.configureDatabase("index", &s.indexDamage), CacheBytes: s.config.CacheBytes})
+	s.Index, err = index.Open(index.Config{
+		Config: s.configureDatabase("index", &s.indexDamage), CacheBytes: s.config.CacheBytes, IsDeterministic: s.config.IsDeterministic,
+	})
 	if err != nil {
 		return err
 	}
