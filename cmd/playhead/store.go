@@ -58,9 +58,10 @@ func newStoreCommand() *cobra.Command {
 	_ = command.MarkFlagDirname("cold-tier") // It fails only for an unknown flag.
 	flags.Var((*byteCountFlag)(&config.MaxCopyBytes), "max-copy-size",
 		"largest segment stored as whole copies instead of erasure-coded; the same on all nodes")
-	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate", "segment bytes repaired per second")
+	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate",
+		"segment bytes repaired per second (default: 64 MiB to 1 GiB, by the spare capacity)")
 	flags.Var((*byteCountFlag)(&config.ScrubBytesPerSecond), "scrub-rate",
-		"bytes read per second by the scrub of the shards, and as many by that of the log and the index")
+		"bytes read per second by each scrub, of the shards and of the index (default: 16 to 256 MiB, by the spare capacity)")
 	flags.Var((*byteCountFlag)(&config.IndexCacheBytes), "index-cache-size", "memory for cached blocks of the index")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
 	command.AddCommand(

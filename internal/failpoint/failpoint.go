@@ -47,15 +47,17 @@ const (
 
 // Bugs that a chaos run must report.
 const (
-	LastWriteWins         Name = "last-write-wins"
-	OneShardTooFew        Name = "one-shard-too-few"
-	AcknowledgeBeforeSync Name = "acknowledge-before-sync"
-	IndexOffByOne         Name = "index-off-by-one"
-	ReadyOffByOne         Name = "ready-off-by-one"
-	PurgeOfAllTitles      Name = "purge-of-all-titles"
-	CommitBeforeUpload    Name = "commit-before-upload"
-	URLIgnoresEpoch       Name = "url-ignores-epoch"
-	PurgeKeepsValues      Name = "purge-keeps-values"
+	LastWriteWins           Name = "last-write-wins"
+	OneShardTooFew          Name = "one-shard-too-few"
+	AcknowledgeBeforeSync   Name = "acknowledge-before-sync"
+	IndexOffByOne           Name = "index-off-by-one"
+	ReadyOffByOne           Name = "ready-off-by-one"
+	PurgeOfAllTitles        Name = "purge-of-all-titles"
+	CommitBeforeUpload      Name = "commit-before-upload"
+	URLIgnoresEpoch         Name = "url-ignores-epoch"
+	PurgeKeepsValues        Name = "purge-keeps-values"
+	StartTrustsOldDisk      Name = "start-trusts-old-disk"
+	StartSkipsLoggedCommits Name = "start-skips-logged-commits"
 )
 
 // Further bugs that the simulation of the store must report.
@@ -74,8 +76,8 @@ const (
 	BarrierOfEarlierStart      Name = "barrier-of-earlier-start"
 	UncommittedEntryKeepsEpoch Name = "uncommitted-entry-keeps-epoch"
 	RestoreKeepsEpoch          Name = "restore-keeps-epoch"
-	ErasureBeforeFlush         Name = "erasure-before-flush"
 	LogWithoutHistory          Name = "log-without-history"
+	ErasureBeforeFlush         Name = "erasure-before-flush"
 	RemovalOfAnyIndex          Name = "removal-of-any-index"
 	AdditionBeforeRelease      Name = "addition-before-release"
 	DiskOfEarlierGeneration    Name = "disk-of-earlier-generation"

@@ -50,6 +50,7 @@ const (
 	reclaimQueueName       = "reclaim-queue.v1"
 	coldLocationName       = "cold-location.v1"
 	suspectFilesName       = "suspect-files.v1"
+	auditRecordName        = "audit-record.v1"
 	damagedPacksName       = "damaged-packs.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	maxCachedRetiredTitles = 100_000
@@ -73,8 +74,9 @@ type Config struct {
 	// ColdTier is cold.Config.Location.
 	ColdTier string
 	// MaxCopyBytes is placement.Policy.MaxCopyBytes. All nodes must have the same value.
-	MaxCopyBytes         int
-	IndexCacheBytes      int
+	MaxCopyBytes    int
+	IndexCacheBytes int
+	// RepairBytesPerSecond and ScrubBytesPerSecond follow the spare capacity if they are 0.
 	RepairBytesPerSecond int
 	ScrubBytesPerSecond  int
 	// ScrubInterval is the delay between the end of one scrub and the start of the next.
@@ -85,12 +87,10 @@ type Config struct {
 
 // DefaultConfig holds the defaults of the fields that have one.
 var DefaultConfig = Config{
-	MaxCopyBytes:         upload.DefaultMaxCopyBytes,
-	IndexCacheBytes:      index.DefaultCacheBytes,
-	RepairBytesPerSecond: 64 << 20,
-	ScrubBytesPerSecond:  16 << 20,
-	ScrubInterval:        time.Hour,
-	UploadTimeout:        3 * time.Second,
+	MaxCopyBytes:    upload.DefaultMaxCopyBytes,
+	IndexCacheBytes: index.DefaultCacheBytes,
+	ScrubInterval:   time.Hour,
+	UploadTimeout:   3 * time.Second,
 }
 
 func (c *Config) validate() error {
@@ -101,8 +101,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--peers has no address for --id %d", c.ID)
 	case len(c.Zone) > maxZoneBytes || !utf8.ValidString(c.Zone) || strings.ContainsFunc(c.Zone, unicode.IsControl):
 		return fmt.Errorf("--zone is %q, expected printable UTF-8 of at most %d bytes", c.Zone, maxZoneBytes)
-	case c.RepairBytesPerSecond <= 0 || c.ScrubBytesPerSecond <= 0 || c.ScrubInterval <= 0:
-		return errors.New("--repair-rate, --scrub-rate and --scrub-interval must be positive")
+	case c.RepairBytesPerSecond < 0 || c.ScrubBytesPerSecond < 0 || c.ScrubInterval <= 0:
+		return errors.New("--scrub-interval must be positive, and --repair-rate and --scrub-rate must not be negative")
 	}
 	return nil
 }
@@ -208,7 +208,8 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	s.repairer = repair.New(repair.Config{
 		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer, Exchange: s.exchange,
 		SuspectFilesPath: filepath.Join(config.DataDirectory, suspectFilesName),
-		BytesPerSecond:   config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
+		AuditRecordPath:  filepath.Join(config.DataDirectory, auditRecordName), MaxCopyBytes: config.MaxCopyBytes,
+		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
 	})
 	s.coldTier, err = cold.New(cold.Config{
 		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
@@ -274,7 +275,7 @@ func (s *server) observeChanges(changes index.Changes) {
 	} else {
 		s.hub.PublishChanges(changes)
 	}
-	s.repairer.ObserveCommits(changes.Committed...)
+	s.repairer.ObserveChanges(changes)
 	for _, entry := range changes.Committed {
 		s.exchange.RecordCommit(entry.Size)
 		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
@@ -297,11 +298,9 @@ func (s *server) observeChanges(changes index.Changes) {
 		if newRecord, _ := shardlog.FindRecord(replacement.New, s.config.ID); newRecord != oldRecord {
 			s.scheduleReclamation(replacement.Old)
 		}
-		s.repairer.ObserveCommits(replacement.New)
 	}
 	if changes.IsReset {
 		s.retiredTitles.InvalidateAll()
-		s.repairer.ObserveReset()
 		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 	}
 }

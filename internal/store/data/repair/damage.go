@@ -7,11 +7,8 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/model"
@@ -87,20 +84,23 @@ func (r *Repairer) saveSuspectFiles() error {
 		return nil
 	}
 	encoded, _ := binary.Append(nil, binary.BigEndian, files)
-	err := renameio.WriteFile(r.SuspectFilesPath, encoded, 0o600, renameio.WithTempDir(filepath.Dir(r.SuspectFilesPath)))
+	err := writeFile(r.SuspectFilesPath, encoded)
 	if err == nil {
 		r.savedFiles = files
 	}
 	return err
 }
 
-// MonitorFiles finds deleted and truncated shard files, and saves the suspect files, until ctx is done.
+// MonitorFiles finds deleted and truncated shard files, and saves the suspect files and the audit record, until ctx is done.
 func (r *Repairer) MonitorFiles(ctx context.Context) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		if damaged := r.Log.CheckFiles(); len(damaged) > 0 {
 			r.Logger.Warn("shard files are missing, truncated or inaccessible", "file_count", len(damaged))
 			r.addSuspectFiles(true, damaged...)
+		}
+		if err := r.saveAuditRecord(); err != nil {
+			r.Logger.Warn("could not save the audit record", "error", err)
 		}
 		select {
 		case <-time.After(max(minFileCheckInterval, fileCheckIdleFactor*time.Since(startTime))):

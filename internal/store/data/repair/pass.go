@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/failpoint"
@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	maxConcurrentRepairs = 64
+	maxConcurrentRepairs = 512
 	// codedBytesPerByte bounds w/k while at most one node is out.
 	codedBytesPerByte = 2
 	// maxCapacityRatioPerSecond keeps repairs from overfilling a small node between two reports of its disk use.
@@ -58,24 +58,21 @@ type pass struct {
 	hasDestroyedEntries, lacksSpace atomic.Bool
 	repairs                         errgroup.Group
 	bytesInFlight                   *semaphore.Weighted
+	maxBytesPerSecond               float64
 }
 
 func (r *Repairer) newPass() *pass {
 	state := r.Consensus.GetIndex().GetState()
 	p := &pass{
 		Repairer: r, membership: r.getMembership(state), policy: r.Writer.GetPolicy(state),
-		bytesInFlight: semaphore.NewWeighted(storepb.MaxObjectBytes),
+		bytesInFlight: semaphore.NewWeighted(storepb.MaxObjectBytes), maxBytesPerSecond: math.Inf(1),
 	}
 	p.repairs.SetLimit(maxConcurrentRepairs)
-	bytesPerSecond := r.BytesPerSecond
 	for _, member := range r.Writer.Pool.GetMembers() {
 		capacityBytes := float64(member.GetState().GetCapacityBytes())
 		if capacityBytes > 0 && p.policy.NearlyFull != 0 && !p.policy.Full.Contains(member.ID) {
-			bytesPerSecond = min(bytesPerSecond, max(int(capacityBytes*maxCapacityRatioPerSecond), minChargedBytes))
+			p.maxBytesPerSecond = min(p.maxBytesPerSecond, max(capacityBytes*maxCapacityRatioPerSecond, minChargedBytes))
 		}
-	}
-	if r.limiter.Limit() != rate.Limit(bytesPerSecond) {
-		r.limiter = newByteLimiter(bytesPerSecond)
 	}
 	return p
 }
@@ -156,7 +153,7 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 		return
 	}
 	if (found == wastedSpace && !p.canImprovePlacements()) || (found == tooFewHolders && p.shouldWaitForMoves(entry)) ||
-		waitForBytes(ctx, p.limiter, entry.Size) != nil || p.bytesInFlight.Acquire(ctx, int64(entry.Size)) != nil {
+		p.pacer.waitForBytes(ctx, entry.Size, p.maxBytesPerSecond) != nil || p.bytesInFlight.Acquire(ctx, int64(entry.Size)) != nil {
 		p.deferRepair(entry.Key, found)
 		return
 	}

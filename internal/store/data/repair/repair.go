@@ -16,13 +16,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/transport"
@@ -43,8 +44,12 @@ type Config struct {
 	Log       *shardlog.Log
 	Writer    *upload.Writer
 	Exchange  *transport.Server
-	// BytesPerSecond limits the object bytes that this node repairs.
+	// BytesPerSecond limits the object bytes that this node repairs. 0 selects the spare capacity.
 	BytesPerSecond int
+	// MaxCopyBytes is placement.Policy.MaxCopyBytes.
+	MaxCopyBytes int
+	// AuditRecordPath names the file that lets a start skip the audit of unchanged entries.
+	AuditRecordPath string
 	// SuspectFilesPath names the file that lists the shard files with unrepaired damage.
 	SuspectFilesPath string
 	Logger           *slog.Logger
@@ -54,9 +59,9 @@ type Config struct {
 // Repairer runs the repairs of one node.
 type Repairer struct {
 	Config
-	limiter *rate.Limiter
+	pacer *pacer
 
-	restoredCount, recodedCount, failedCount prometheus.Counter
+	restoredCount, recodedCount, failedCount, auditedCount prometheus.Counter
 	// lastUnavailableTime belongs to the goroutine of Run.
 	lastUnavailableTime  time.Time
 	lastWritableTierTime time.Time
@@ -64,21 +69,26 @@ type Repairer struct {
 	// hasFailedRead is set until the next probe of the disk.
 	hasFailedRead atomic.Bool
 
-	// saveMutex guards savedFiles, which is the content of SuspectFilesPath.
-	saveMutex  sync.Mutex
-	savedFiles []shardlog.FileID
+	// saveMutex guards savedFiles and savedHeader, which describe SuspectFilesPath and AuditRecordPath.
+	saveMutex   sync.Mutex
+	savedHeader auditHeader
+	savedFiles  []shardlog.FileID
 
 	mutex sync.Mutex
 	// audited is the membership for which the last audit of the index completed.
 	audited      membership
 	scannedRatio float64
+	// observedState is the state after the latest changes that ObserveChanges has seen.
+	observedState *model.State
+	// resumable is the audit of an earlier start, until the first pass or a snapshot.
+	resumable *auditHeader
 	// improvedIndex is the latest membership index for which a complete pass handled the degraded keys.
 	improvedIndex uint64
 	// suspects may violate the durability rule, and degraded keys only waste space.
 	suspects, degraded keySet
 	suspectFiles       map[shardlog.FileID]bool
-	// isRepairing is set while suspects that were taken from the set are in progress.
-	isRepairing bool
+	// isRepairing and isImproving are set while suspects and degraded keys that were taken from their sets are in progress.
+	isRepairing, isImproving bool
 	// The remaining fields describe the latest pass.
 	lastPolicy                      placement.Policy
 	hasDestroyedEntries, lacksSpace bool
@@ -89,17 +99,23 @@ type membership struct {
 	incarnation, membershipIndex uint64
 }
 
-// New returns a Repairer that does nothing until Run is called.
+// New returns a Repairer that does nothing until Run is called. The consensus must not be running yet.
 func New(config Config) *Repairer {
 	repairs := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "playhead_store_repairs_total", Help: "Repairs of index entries: restored, recoded or failed.",
 	}, []string{"result"})
 	r := &Repairer{
-		Config: config, limiter: newByteLimiter(config.BytesPerSecond), restoredCount: repairs.WithLabelValues("restored"),
+		Config: config, pacer: newPacer(config.Writer.Pool, config.BytesPerSecond, MinRepairBytesPerSecond),
+		observedState: config.Consensus.GetIndex().GetState(), restoredCount: repairs.WithLabelValues("restored"),
 		recodedCount: repairs.WithLabelValues("recoded"), failedCount: repairs.WithLabelValues("failed"),
 		suspectFiles: map[shardlog.FileID]bool{}, suspectFileAdded: wait.NewSignal(),
 	}
+	r.auditedCount = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "playhead_store_audited_entries_total", Help: "Index entries that scans have compared with the shard files.",
+	})
 	r.loadSuspectFiles()
+	r.loadAuditRecord()
+	r.Log.OnFileRemoved = r.recordFileRemoval
 	return r
 }
 
@@ -133,22 +149,33 @@ func (r *Repairer) reportSuspect(key segment.Key) {
 	r.suspects.add(key)
 }
 
-// ObserveCommits schedules the recoding of those entries that were written degraded. It does not block.
-func (r *Repairer) ObserveCommits(entries ...model.Entry) {
-	policy := r.Writer.GetPolicy(r.Consensus.GetIndex().GetState())
-	policy.IsChangingMembership = false // Coding each new copy would keep the change from completing.
-	for _, entry := range entries {
-		if defect := r.findPlacementDefect(entry, policy); defect != noDefect {
-			r.deferRepair(entry.Key, defect)
-		}
+// ObserveChanges schedules the repair of the entries that were written degraded, or whose shard this disk lacks.
+// It must see all changes of the index, before the next one is applied. It does not block.
+func (r *Repairer) ObserveChanges(changes index.Changes) {
+	r.observeEntries(changes.Committed...)
+	for _, replacement := range changes.Replaced {
+		r.observeEntries(replacement.New)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.observedState = r.Consensus.GetIndex().GetState(); changes.IsReset {
+		r.degraded.hasOverflowed, r.resumable = true, nil // Only a scan finds the entries that arrived in a snapshot.
 	}
 }
 
-// ObserveReset schedules a scan for the degraded entries that arrived in a snapshot. It does not block.
-func (r *Repairer) ObserveReset() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.degraded.hasOverflowed = true
+func (r *Repairer) observeEntries(entries ...model.Entry) {
+	policy := r.Writer.GetPolicy(r.Consensus.GetIndex().GetState())
+	policy.IsChangingMembership = false // Coding each new copy would keep the change from completing.
+	for _, entry := range entries {
+		found := r.findPlacementDefect(entry, policy)
+		record, isHolder := shardlog.FindRecord(entry, r.ID)
+		if isHolder && !r.Log.IsOnDisk(record) && !failpoint.IsActive(failpoint.StartTrustsOldDisk) {
+			found = missingShard
+		}
+		if found != noDefect {
+			r.deferRepair(entry.Key, found)
+		}
+	}
 }
 
 func (r *Repairer) deferRepair(key segment.Key, found defect) {
@@ -191,6 +218,8 @@ func (r *Repairer) runPass(ctx context.Context) error {
 	if canImprove {
 		degraded = r.degraded.take()
 	}
+	r.isImproving = !degraded.isEmpty()
+	r.resumeAuditLocked(p.membership)
 	if suspects.hasOverflowed || p.membership != r.audited {
 		r.audited, r.scannedRatio = membership{}, 0
 	}
@@ -207,7 +236,8 @@ func (r *Repairer) runPass(ctx context.Context) error {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isRepairing, r.hasDestroyedEntries, r.lacksSpace = false, p.hasDestroyedEntries.Load(), p.lacksSpace.Load()
+	r.isRepairing, r.isImproving = false, false
+	r.hasDestroyedEntries, r.lacksSpace = p.hasDestroyedEntries.Load(), p.lacksSpace.Load()
 	if errors.Is(auditError, errMembershipChanged) {
 		return nil
 	} else if auditError == nil {
@@ -235,6 +265,7 @@ func (r *Repairer) auditIndex(ctx context.Context, p *pass) error {
 		}
 		p.checkEntry(ctx, entry, r.isPresent)
 		scannedCount++
+		r.auditedCount.Inc()
 		r.mutex.Lock()
 		// The scan also meets entries that were committed after it began.
 		r.scannedRatio = max(r.scannedRatio, float64(scannedCount)/float64(max(entryCount, scannedCount)+1))

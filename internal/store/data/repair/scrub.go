@@ -7,26 +7,20 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 )
 
-const (
-	// minChargedBytes makes a byte rate also limit the rate of small operations.
-	minChargedBytes    = 16 << 10
-	cursorSaveInterval = time.Minute
-)
+const cursorSaveInterval = time.Minute
 
-// ScrubShards reads each shard of this node once, at bytesPerSecond, and schedules
+// ScrubShards reads each shard of this node once, at bytesPerSecond or, for 0, the spare capacity. It schedules
 // the repair of those that fail their checksums. It saves its position at
 // cursorPath, so that restarts do not keep it from reaching the last key.
 func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerSecond int) error {
 	// A missing or damaged cursor only makes the scrub start from the first key.
 	encodedCursor, _ := os.ReadFile(cursorPath)
 	cursor, _ := segment.DecodeKey(encodedCursor)
-	limiter, lastSaveTime := newByteLimiter(bytesPerSecond), time.Now()
+	pacer, lastSaveTime := newPacer(r.Writer.Pool, bytesPerSecond, MinScrubBytesPerSecond), time.Now()
 	for entry, err := range r.Consensus.GetIndex().ScanEntries(cursor) {
 		if err != nil {
 			return err
@@ -35,7 +29,7 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 		if !isHolder {
 			continue
 		}
-		if err := waitForBytes(ctx, limiter, record.Size); err != nil {
+		if err := pacer.waitForBytes(ctx, record.Size, pacer.maxRate); err != nil {
 			return err
 		}
 		if !r.isIntact(record) {
@@ -57,22 +51,8 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 	return nil
 }
 
-// ScrubMetadata reads the files of this node's Raft log and index once, at bytesPerSecond.
+// ScrubMetadata reads the files of this node's Raft log and index once, at the rate of ScrubShards.
 func (r *Repairer) ScrubMetadata(ctx context.Context, bytesPerSecond int) error {
-	limiter := newByteLimiter(bytesPerSecond)
-	return r.Consensus.Scrub(ctx, func(byteCount int) error { return waitForBytes(ctx, limiter, byteCount) })
-}
-
-func newByteLimiter(bytesPerSecond int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/10, minChargedBytes))
-}
-
-// waitForBytes accepts a byteCount above the limiter's burst.
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
-	for remaining := max(byteCount, minChargedBytes); remaining > 0; remaining -= limiter.Burst() {
-		if err := limiter.WaitN(ctx, min(remaining, limiter.Burst())); err != nil {
-			return err
-		}
-	}
-	return nil
+	pacer := newPacer(r.Writer.Pool, bytesPerSecond, MinScrubBytesPerSecond)
+	return r.Consensus.Scrub(ctx, func(byteCount int) error { return pacer.waitForBytes(ctx, byteCount, pacer.maxRate) })
 }

@@ -45,6 +45,9 @@ type fileState struct {
 
 // Log is the shard storage of one node. It is safe for concurrent use.
 type Log struct {
+	// OnFileRemoved, if set before the first use, is called before the log deletes a file without referenced records.
+	OnFileRemoved func(FileID)
+
 	directory      string
 	directoryInfo  fs.FileInfo
 	allocatedBytes atomic.Int64
@@ -128,6 +131,25 @@ func (l *Log) Contains(record Record) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return record.getEndOffset() <= l.files[record.Address.GetFile()].size
+}
+
+// IsOnDisk is Contains without the parts of files that CheckFiles has found missing.
+func (l *Log) IsOnDisk(record Record) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.files[record.Address.GetFile()]
+	return record.getEndOffset() <= state.size-state.missingBytes
+}
+
+// GetFileSizes returns the part of each file that IsOnDisk covers.
+func (l *Log) GetFileSizes() map[FileID]int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sizes := make(map[FileID]int64, len(l.files))
+	for id, state := range l.files {
+		sizes[id] = state.size - state.missingBytes
+	}
+	return sizes
 }
 
 // Read returns the verified shard of record. It asks the disk, which can have a file that Contains does not know yet.

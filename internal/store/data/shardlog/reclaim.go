@@ -121,7 +121,9 @@ func (l *Log) checkDirectory() error {
 
 // removeFile accepts a missing file, because Reclaim and FreeRecord can both find it empty.
 func (l *Log) removeFile(id FileID) error {
-	l.forgetFile(id)
+	if l.forgetFile(id); l.OnFileRemoved != nil {
+		l.OnFileRemoved(id)
+	}
 	if err := os.Remove(l.getPath(id)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

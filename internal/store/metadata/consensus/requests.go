@@ -123,6 +123,15 @@ func (n *Node) ListUnappliedCommands(ctx context.Context) ([]index.Command, erro
 	return response.commands, errors.Join(response.err, err)
 }
 
+// ReplayCommands passes visit the commands that the index has applied after afterIndex. It fails unless the log
+// holds those and reaches afterIndex. Run must not have been called.
+func (n *Node) ReplayCommands(afterIndex uint64, visit func(index.Command)) error {
+	if lastIndex := n.storage.Log.GetMetadata().Last.Index; lastIndex < afterIndex {
+		return fmt.Errorf("the log ends at index %d, expected at least %d", lastIndex, afterIndex)
+	}
+	return replica.ReadCommands(n.storage.Log, afterIndex, n.GetIndex().GetState().AppliedIndex, visit)
+}
+
 // Scrub calls storage.Storage.Scrub. The node then replaces a damaged database from its peers.
 func (n *Node) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
 	log, err := callReplica(ctx, n, func(r *replica.Replica, respond func(*raftlog.Log)) { respond(r.Storage.Log) })

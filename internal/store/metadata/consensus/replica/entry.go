@@ -61,6 +61,27 @@ func decodeCommands(entry *raftpb.Entry) (batchID, []index.Command, error) {
 	return batchID{nonce: binary.BigEndian.Uint64(payload), sequence: binary.BigEndian.Uint64(payload[8:])}, commands, err
 }
 
+// ReadCommands passes visit the commands of the log entries after afterIndex, through lastIndex.
+func ReadCommands(log *raftlog.Log, afterIndex, lastIndex uint64, visit func(index.Command)) error {
+	for afterIndex < lastIndex {
+		entries, err := log.Entries(afterIndex+1, lastIndex+1, maxApplyBytes)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			_, commands, err := decodeCommands(entry)
+			if err != nil {
+				return err
+			}
+			for _, command := range commands {
+				visit(command)
+			}
+		}
+		afterIndex += uint64(len(entries))
+	}
+	return nil
+}
+
 // mustMarshal encodes a raftpb message, which has no field that can fail to encode.
 func mustMarshal(message proto.Message) []byte {
 	encoded, err := proto.Marshal(message)

@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -130,10 +128,9 @@ func (c *recovery) recordLoss() {
 
 // ListUnappliedCommands returns the commands that AcceptLoss would add to the index, if Status.Blocker is MajorityLost.
 func (r *Replica) ListUnappliedCommands() (commands []index.Command, err error) {
-	entries, err := r.Storage.Log.Entries(r.state.AppliedIndex+1, r.Storage.Log.GetMetadata().Last.Index+1, math.MaxUint64)
-	for _, entry := range entries {
-		_, decoded, decodeErr := decodeCommands(entry)
-		commands, err = append(commands, decoded...), cmp.Or(err, decodeErr)
-	}
+	log := r.Storage.Log
+	err = ReadCommands(log, r.state.AppliedIndex, log.GetMetadata().Last.Index, func(command index.Command) {
+		commands = append(commands, command)
+	})
 	return commands, err
 }

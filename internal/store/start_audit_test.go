@@ -1,0 +1,97 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/store"
+)
+
+const auditedEntriesMetric = "playhead_store_audited_entries_total"
+
+func (n *testNode) getAuditRecordPath() string {
+	return filepath.Join(n.config.DataDirectory, "audit-record.v1")
+}
+
+// waitForAuditRecord returns once the node has written a record that covers all earlier commits.
+func (n *testNode) waitForAuditRecord() {
+	for range 2 { // The first may have been begun earlier.
+		_ = os.Remove(n.getAuditRecordPath())
+		n.cluster.waitUntil(func() bool {
+			_, _, err := n.cluster.client.Publish(n.cluster.ctx, newKey("tick", int(time.Now().UnixMilli()%1e9)), []byte{1}, false)
+			require.NoError(n.cluster.t, err)
+			time.Sleep(100 * time.Millisecond)
+			_, err = os.Stat(n.getAuditRecordPath())
+			return err == nil
+		}, "an audit record")
+	}
+}
+
+// restartAndVerify requires that the node is healthy only with all its shards, and returns whether it has scanned the index.
+func (n *testNode) restartAndVerify() (hasScanned bool) {
+	startNodes(n)
+	n.cluster.waitUntil(func() bool { return n.getCounter("playhead_store_healthy") == 1 }, "the node is healthy")
+	n.cluster.waitHealthy()
+	require.Empty(n.cluster.t, n.cluster.verifyStore().Findings)
+	return n.getCounter(auditedEntriesMetric) > 0
+}
+
+func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// change leaves the node stopped.
+		change        func(t *testing.T, n *testNode)
+		expectsScan   bool
+		restoredCount float64
+	}{
+		"restart": {change: func(_ *testing.T, n *testNode) { stopNodes(n) }},
+		"deleted file": {expectsScan: true, restoredCount: 1, change: func(t *testing.T, n *testNode) {
+			stopNodes(n)
+			require.NoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, store.ShardDirectoryName)))
+		}},
+		"damaged record": {expectsScan: true, change: func(t *testing.T, n *testNode) {
+			stopNodes(n)
+			record, err := os.ReadFile(n.getAuditRecordPath())
+			require.NoError(t, err)
+			record[len(record)-5] ^= 1
+			require.NoError(t, os.WriteFile(n.getAuditRecordPath(), record, 0o600))
+		}},
+		"file that is newer than the record is deleted": {restoredCount: 3, change: func(t *testing.T, n *testNode) {
+			record, err := os.ReadFile(n.getAuditRecordPath())
+			require.NoError(t, err)
+			oldPaths := n.listShardFiles()
+			n.cluster.publishToAllNodes(8, 200_000) // Five exist. Large shards have files of their own.
+			stopNodes(n)
+			require.NoError(t, os.WriteFile(n.getAuditRecordPath(), record, 0o600))
+			for _, path := range n.listShardFiles() {
+				if !slices.Contains(oldPaths, path) {
+					require.NoError(t, os.Remove(path))
+				}
+			}
+		}},
+		"old disk": {restoredCount: 3, change: func(t *testing.T, n *testNode) {
+			stopNodes(n)
+			oldDirectory := t.TempDir()
+			require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(n.config.DataDirectory)))
+			n.restartAndVerify()
+			n.cluster.publishToAllNodes(8, 200_000)
+			stopNodes(n)
+			n.config.DataDirectory = oldDirectory
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithoutScrubs(t)
+			c.publishToAllNodes(5, 4000)
+			n := c.nodes[2]
+			n.waitForAuditRecord()
+			test.change(t, n)
+			require.Equal(t, test.expectsScan, n.restartAndVerify())
+			require.GreaterOrEqual(t, n.getCounter("playhead_store_repairs_total"), test.restoredCount)
+		})
+	}
+}
