@@ -255,7 +255,9 @@ type Message struct {
 	// The sender's latest segment.Epoch, if an operator has declared the restore that began it.
 	DeclaredEpoch uint32 `protobuf:"fixed32,21,opt,name=declared_epoch,json=declaredEpoch,proto3" json:"declared_epoch,omitempty"`
 	// The generation of the sender's ID in which its directory became a member. The largest value if it has not.
-	Generation    uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
+	// On a leader's Raft messages: the ticks by which the answers of a majority are overdue.
+	OverdueTicks  uint32 `protobuf:"varint,23,opt,name=overdue_ticks,json=overdueTicks,proto3" json:"overdue_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *Message) GetDeclaredEpoch() uint32 {
 func (x *Message) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Message) GetOverdueTicks() uint32 {
+	if x != nil {
+		return x.OverdueTicks
 	}
 	return 0
 }
@@ -1305,7 +1314,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xe8\x06\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\x8d\a\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -1331,7 +1340,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0edeclared_epoch\x18\x15 \x01(\aR\rdeclaredEpoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x16 \x01(\x04R\n" +
-	"generationB\x06\n" +
+	"generation\x12#\n" +
+	"\roverdue_ticks\x18\x17 \x01(\rR\foverdueTicksB\x06\n" +
 	"\x04body\"l\n" +
 	"\aRestore\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +

@@ -38,6 +38,8 @@ type availabilityTracker struct {
 	current model.Availability
 	// isolationTime is the latest time at which this node reached no majority.
 	isolationTime time.Time
+	// leaderSilence is consensus.Status.LeaderSilence. The states of a leader that cannot receive still arrive.
+	leaderSilence time.Duration
 	// nodes is indexed by node ID.
 	nodes [model.MaxNodeCount + 1]nodeHistory
 }
@@ -63,6 +65,9 @@ func (t *availabilityTracker) updateVote(
 		history := &t.nodes[member.ID]
 		if history.stateAge += stateRefreshInterval; state != history.lastState {
 			history.lastState, history.stateAge = state, 0
+		}
+		if uint32(member.ID) == own.LeaderId {
+			history.stateAge = max(history.stateAge, t.leaderSilence)
 		}
 		if state != nil {
 			reachable |= model.NewNodeSet(member.ID)

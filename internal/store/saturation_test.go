@@ -291,7 +291,7 @@ func TestPausedNodeCausesNoLatePublish(t *testing.T) {
 	}
 }
 
-// The leader's heartbeats still arrive, so no follower's timeout expires.
+// The leader's heartbeats and states still arrive.
 func TestLeaderThatCannotReceiveCausesNoLatePublish(t *testing.T) {
 	runFleet(t, func(t *testing.T, f *fleet) {
 		f.workerCount = 30
@@ -299,11 +299,7 @@ func TestLeaderThatCannotReceiveCausesNoLatePublish(t *testing.T) {
 		f.offerLoad(normalLoadRatio * fullRoofline)
 		f.measurePhase("healthy", time.Second+rand.N(time.Second))
 		f.listLeaderFirst()[0].port.host.setLinks(&simulatedLink{idleTime: time.Now().Add(testTimeout)}, &simulatedLink{})
-		latency := f.measurePhase("fault", 3*time.Second).getLatency(100)
-		require.Less(t, latency, workerMaxPublishAge)
-		if latency >= maxTimelyLatency {
-			knownbug.Report(t, fmt.Errorf("a publish took %v, expected less than %v", latency, maxTimelyLatency))
-		}
+		assert.Less(t, f.measurePhase("fault", 3*time.Second).getLatency(100), maxTimelyLatency)
 	})
 }
 

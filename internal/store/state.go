@@ -118,6 +118,7 @@ func (s *server) collectState() *storepb.NodeState {
 	state.DiskFault = s.describeDiskFault(status.WriteStall)
 	state.Repair.IsComplete = state.Repair.IsComplete && state.DiskFault == ""
 	state.AcceptsShards = status.CanWrite && !isDiskFailing && s.shards.GetFault() == nil
+	s.availability.leaderSilence = status.LeaderSilence
 	vote := s.availability.updateVote(state, s.writer.Pool.GetMembers(), replicated)
 	state.LiveNodes, state.SlowNodes = uint32(vote.Live), uint32(vote.Slow)
 	reachable, unreachable := s.availability.classifyLinks(replicated.GetMemberSet())

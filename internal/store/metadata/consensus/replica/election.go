@@ -16,6 +16,8 @@ const (
 	// leaderTimeoutTicks of silence make a follower grant pre-votes. A leader is
 	// replaced only if a majority has missed it for this long.
 	leaderTimeoutTicks = ticksPerSecond / 2
+	// maxOverdueTicks is half of that time, less the interval at which a leader reports measureOverdueTicks.
+	maxOverdueTicks = leaderTimeoutTicks/2 - heartbeatTicks
 	// campaignStepTicks exceeds an election's two round trips and two syncs.
 	campaignStepTicks  = 3
 	campaignRetryTicks = ticksPerSecond / 5
@@ -36,9 +38,11 @@ type electionTimer struct {
 	leader model.NodeID
 	// suspect is the latest leader that this node has given up on.
 	suspect model.NodeID
-	// contactTick is the time of the last message from the leader.
-	contactTick  int
-	campaignTick int
+	// contactTick is the time of the last message from the leader, less the overdueTicks in it.
+	contactTick, overdueTicks int
+	campaignTick              int
+	// unansweredTick is the time of the leader's oldest message since which it has not heard a majority.
+	unansweredTick int
 	// electionCount is the number of candidacies and votes since there was a leader.
 	electionCount int
 	// Until precedenceTick, this node's own pre-vote is in flight.
@@ -75,6 +79,8 @@ func (v *voter) suspectLeader() {
 func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
 	if model.NodeID(request.GetFrom()) == v.getLeader() && request.GetTerm() > v.raft.BasicStatus().GetTerm() {
 		v.suspectLeader() // It has stepped down.
+	} else if v.getLeader() != 0 && v.election.overdueTicks >= maxOverdueTicks {
+		v.suspectLeader() // A refusal would cost the candidate a second campaign.
 	}
 	order := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(v.Storage.Log.GetMetadata().Last)
 	if v.getLeader() != 0 || order < 0 || model.NodeID(request.GetFrom()) == v.election.suspect {
@@ -113,11 +119,29 @@ func (v *voter) advanceElection() {
 	}
 }
 
-func (v *voter) observeMessage(message *raftpb.Message) {
+// measureOverdueTicks is called for each Raft message, and returns the time for which a leader has lacked the answers of a majority.
+// Followers count it as silence, so they replace a leader that cannot receive as soon as one that cannot send.
+func (v *voter) measureOverdueTicks() int {
+	if v.election.leader != v.ID {
+		return 0
+	}
+	answered := model.NewNodeSet(v.ID)
+	for _, member := range v.state.Members {
+		if v.peers[member.ID].lastMessageTick >= v.election.unansweredTick {
+			answered |= model.NewNodeSet(member.ID)
+		}
+	}
+	if answered.HasMajorityOf(v.state.GetMemberSet()) {
+		v.election.unansweredTick = v.tick
+	}
+	return v.tick - v.election.unansweredTick
+}
+
+func (v *voter) observeMessage(message *raftpb.Message, overdueTicks int) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if model.NodeID(message.GetFrom()) == v.election.leader {
-			v.election.contactTick = v.tick
+			v.election.contactTick, v.election.overdueTicks = max(v.election.contactTick, v.tick-overdueTicks), overdueTicks
 		}
 	case raftpb.MsgVote:
 		if v.raft.BasicStatus().GetVote() == message.GetFrom() {
@@ -135,7 +159,7 @@ func (v *voter) observeSoftState(softState *raft.SoftState) {
 	}
 	if leader := model.NodeID(softState.Lead); leader != v.election.leader {
 		v.Logger.Info("store leader changed", "leader", leader, "term", v.raft.BasicStatus().GetTerm())
-		v.election.leader, v.election.contactTick = leader, v.tick
+		v.election.leader, v.election.contactTick, v.election.overdueTicks = leader, v.tick, 0
 		if leader != 0 {
 			v.election.electionCount, v.election.rivals = 0, 0
 		}

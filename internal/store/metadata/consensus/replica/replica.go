@@ -216,7 +216,7 @@ func (r *Replica) Step(message *consensuspb.Message) {
 		r.handleSnapshotRequest(message)
 	case *consensuspb.Message_Raft:
 		if r.voter != nil {
-			r.voter.handleMessage(body.Raft)
+			r.voter.handleMessage(body.Raft, int(message.GetOverdueTicks()))
 		}
 	case *consensuspb.Message_PollReply:
 		if r.recovery != nil {

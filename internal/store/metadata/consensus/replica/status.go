@@ -36,6 +36,8 @@ type Status struct {
 	WriteStall time.Duration
 	// ProposalStall is the time for which the leader has been in contact without the oldest forwarded proposal being applied.
 	ProposalStall time.Duration
+	// LeaderSilence is the time since a follower has heard of a round trip between its leader and a majority.
+	LeaderSilence time.Duration
 	// Addresses holds, by ID, the address at which this node contacts each member. An unknown one is empty.
 	Addresses [model.MaxNodeCount + 1]string
 }
@@ -77,7 +79,10 @@ func (r *Replica) GetStatus() Status {
 		status.Blocker, status.Reason = c.explainWait(missing)
 		return status
 	}
-	if status.Leader = r.voter.getLeader(); status.Leader == 0 {
+	if status.Leader = r.voter.getLeader(); status.Leader != 0 && status.Leader != r.ID {
+		status.LeaderSilence = time.Duration(r.tick-r.voter.election.contactTick) * TickInterval
+	}
+	if status.Leader == 0 {
 		var missing model.NodeSet
 		for _, id := range (r.state.GetMemberSet() &^ hardState.Lost).ListIDs() {
 			if !r.isReachable(id) {

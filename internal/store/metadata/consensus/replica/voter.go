@@ -96,7 +96,7 @@ func (v *voter) proposeBarrier(process index.Process, previousIncarnation uint64
 	}
 }
 
-func (v *voter) handleMessage(encoded []byte) {
+func (v *voter) handleMessage(encoded []byte, overdueTicks int) {
 	message := &raftpb.Message{}
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		v.Logger.Warn("dropping a malformed Raft message", "error", err)
@@ -108,6 +108,9 @@ func (v *voter) handleMessage(encoded []byte) {
 		v.Logger.Info("the leader has compacted entries that this node lacks", "compacted_index", snapshotIndex)
 		v.voter, v.recovery = nil, newRecovery(v.Replica, snapshotIndex)
 		return
+	}
+	if model.NodeID(message.GetFrom()) == v.election.suspect && overdueTicks >= maxOverdueTicks {
+		return // A leader that cannot receive would end the election of its successor.
 	}
 	if message.GetType() == raftpb.MsgProp && v.NeedsEpoch() {
 		return
@@ -122,7 +125,7 @@ func (v *voter) handleMessage(encoded []byte) {
 		v.acknowledged = raftlog.Position{} // The acknowledgement may have been lost.
 	}
 	_ = v.raft.Step(message) // Senders repeat dropped proposals and messages.
-	v.observeMessage(message)
+	v.observeMessage(message, overdueTicks)
 }
 
 func (v *voter) processReady() {
@@ -162,7 +165,9 @@ func (v *voter) routeMessage(message *raftpb.Message) {
 			}
 			v.acknowledged = position
 		}
-		v.sendMessage(model.NodeID(to), &consensuspb.Message{Body: &consensuspb.Message_Raft{Raft: mustMarshal(message)}})
+		v.sendMessage(model.NodeID(to), &consensuspb.Message{
+			Body: &consensuspb.Message_Raft{Raft: mustMarshal(message)}, OverdueTicks: uint32(v.measureOverdueTicks()),
+		})
 		if message.GetType() == raftpb.MsgSnap {
 			v.raft.ReportSnapshot(to, raft.SnapshotFinish) // Probe the follower when it next answers a heartbeat.
 		}
