@@ -55,7 +55,7 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		})
 		if err != nil || len(titles) == 0 {
 			return err
-		} else if x.hasOpenSnapshot() {
+		} else if x.HasCheckpoint() {
 			return ErrSnapshotOpen
 		}
 		var ranges []pebble.KeyRange
@@ -67,6 +67,8 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		}
 		if err := x.config.Join(currentDirectory).EraseDeletedKeys(ctx, db, ranges...); err != nil {
 			return err
+		} else if x.HasCheckpoint() { // It was opened meanwhile.
+			return ErrSnapshotOpen
 		}
 		for _, title := range titles {
 			if err := db.Delete(title.AppendTo([]byte{prefixErasure}), pebble.NoSync); err != nil {
@@ -75,13 +77,6 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-func (x *Index) hasOpenSnapshot() bool {
-	for range x.snapshots.Range {
-		return true
-	}
-	return false
 }
 
 // FlushThrough makes the log entries through logIndex durable in the index, or fails if it has not applied them.

@@ -49,13 +49,13 @@ func (r *Replica) startCheckpoint() {
 		indexBytes = r.Storage.Index.MeasureBytes()
 		return flushIndex()
 	}, func() {
-		next.positions = slices.Concat(r.checkpoints.positions, next.positions)
-		compactedIndex := r.Storage.Log.GetMetadata().Compacted.Index
+		compactedIndex := max(r.Storage.Log.GetMetadata().Compacted.Index, r.writer.next.CompactThrough.Index)
+		next.positions = slices.DeleteFunc(slices.Concat(r.checkpoints.positions, next.positions),
+			func(position raftlog.Position) bool { return position.Index <= compactedIndex })
 		keptCount := 1 + int(indexBytes/indexBytesPerLogByte/r.CheckpointBytes)
 		for offset := len(next.positions) - 1 - keptCount; offset >= 0; offset-- {
 			position := next.positions[offset]
-			if position.Index > compactedIndex && r.isAppliedInRaft(position.Index) &&
-				!r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount) {
+			if r.isAppliedInRaft(position.Index) && !r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount) {
 				r.writer.next.CompactThrough, next.positions = position, next.positions[offset+1:]
 				break
 			}

@@ -9,7 +9,7 @@ func (r *Replica) CompactLog(logIndex uint64, onDone func(isCompacted bool)) {
 	if compactedIndex := log.GetMetadata().Compacted.Index; logIndex > compactedIndex {
 		term, err := log.Term(logIndex)
 		if err != nil || r.recovery != nil || logIndex > r.state.AppliedIndex || !r.isAppliedInRaft(logIndex) ||
-			r.isRetained(compactedIndex, logIndex) {
+			r.isRetained(compactedIndex, logIndex, len(r.checkpoints.positions)) {
 			onDone(false)
 			return
 		}

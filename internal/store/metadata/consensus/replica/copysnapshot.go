@@ -112,12 +112,14 @@ func (c *recovery) startTransfer(file index.File) {
 
 func (c *recovery) requestChunk(transfer *fileTransfer, isCorrupt bool) {
 	transfer.requestTick = c.tick
-	c.sendMessage(c.snapshot.source, &consensuspb.Message{Body: &consensuspb.Message_SnapshotRequest{
-		SnapshotRequest: &consensuspb.SnapshotRequest{
-			SnapshotId: c.snapshot.id, File: transfer.Name, IsCorrupt: isCorrupt,
-			Offset: transfer.offset, RemainingBytes: uint64(transfer.Size - transfer.offset),
-		},
-	}})
+	c.sendSnapshotRequest(&consensuspb.SnapshotRequest{
+		SnapshotId: c.snapshot.id, File: transfer.Name, IsCorrupt: isCorrupt,
+		Offset: transfer.offset, RemainingBytes: uint64(transfer.Size - transfer.offset),
+	})
+}
+
+func (c *recovery) sendSnapshotRequest(request *consensuspb.SnapshotRequest) {
+	c.sendMessage(c.snapshot.source, &consensuspb.Message{Body: &consensuspb.Message_SnapshotRequest{SnapshotRequest: request}})
 }
 
 func (c *recovery) handleChunk(chunk *consensuspb.SnapshotChunk) {
@@ -246,6 +248,7 @@ func (t *fileTransfer) writeChunk(writer *index.SnapshotWriter, data []byte, isL
 func (c *recovery) installSnapshot() {
 	writer := c.snapshot.writer
 	c.snapshot.isEnding = true
+	c.sendSnapshotRequest(&consensuspb.SnapshotRequest{}) // A purge waits for the source's checkpoint.
 	c.Environment.StartJob(func() error {
 		if err := errors.Join(writer.Install(), c.Storage.RecordClusterID()); err != nil {
 			return err

@@ -26,7 +26,7 @@ func (r *Replica) handleSnapshotRequest(message *consensuspb.Message) {
 			chunk.Failure = consensuspb.SnapshotChunk_EXPIRED
 			r.sendReply(message, reply)
 			return
-		} else if !r.closeSnapshot(peer) {
+		} else if !r.closeSnapshot(peer) || request.GetSnapshotId() == 0 {
 			return
 		}
 		peer.snapshot = &outgoingSnapshot{id: request.GetSnapshotId(), busyFiles: map[string]bool{}}

@@ -13,7 +13,7 @@ import (
 )
 
 // reuseRemovedID gives a removed node an empty disk, lists it in all configurations and adds it.
-// Without such a node it removes target, so that a later call finds one.
+// Without such a node it removes target, and tries again later.
 func (i *injector) reuseRemovedID(target *node) {
 	leader := i.findLeader()
 	if leader == nil || !i.isSettled() || i.backup != nil {
@@ -32,7 +32,13 @@ func (i *injector) reuseRemovedID(target *node) {
 			return
 		}
 	}
-	i.removeMember(target)
+	if i.removeMember(target); !i.isSettled() {
+		i.scheduleRepeatedly(time.Second, faultPhaseDuration, func() {
+			if !i.members.Contains(target.id) {
+				i.reuseRemovedID(target)
+			}
+		})
+	}
 }
 
 func formatMemberPath(reuseCount int) string { return fmt.Sprint("/member-", reuseCount) }
