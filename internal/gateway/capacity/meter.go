@@ -4,9 +4,10 @@ package capacity
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/dimora/playhead/internal/average"
 )
 
 const (
@@ -16,12 +17,16 @@ const (
 	maxQueueDelay = 500 * time.Millisecond
 	// saturationDelay is the mean wait of a sample that shows that the resource worked at its capacity.
 	saturationDelay = maxQueueDelay / 2
+	// The capacity is the mean rate of about capacitySpan such samples, in runs of at least minSaturatedCount.
+	capacitySpan, minSaturatedCount = 8, 2
 	// confirmationDelay is the mean wait that shows that a load near the measured capacity is still near the true one.
 	confirmationDelay = 75 * time.Millisecond
 	// The base latency is the lowest mean of the last one or two basePeriods. A higher one than maxBaseLatency is a queue.
 	basePeriod, maxBaseLatency = 30 * time.Second, time.Second
 	// initialWindow operations may be open before any has ended. A newcomer counts as startOperationCount until its own show.
 	initialWindow, startOperationCount = 48, 2
+	// startTicks is the time for which those count as load, because a response starts only after its remux.
+	startTicks = 5
 	// A sample has at least minSampleCount operations, and lasts at least minSampleDuration.
 	minSampleCount, minSampleDuration = 8, time.Second
 	// loadPeriod is the time over which started operations count as the load. It covers a usual GOP.
@@ -56,6 +61,8 @@ type tick struct {
 	startedCount, openCount, endedCount int
 	// newcomerCount is in operations, which are assumed to last for that tick.
 	newcomerCount int
+	// expectedCount is in operations that newcomers are about to start.
+	expectedCount int
 }
 
 // Meter measures one resource. The zero value is ready, and safe for concurrent use.
@@ -66,6 +73,8 @@ type Meter struct {
 	ticks      [tickCount]tick
 	tickNumber int
 
+	// latestWeight is that of the latest operation.
+	latestWeight int
 	// The current sample has had sampleCount operations since sampleStart, with a total of sampleLatency.
 	sampleStart, sampleLatency time.Duration
 	sampleCount                int
@@ -75,23 +84,30 @@ type Meter struct {
 	baseLatencies [2]time.Duration
 	baseStart     time.Duration
 	// capacity is in operations per second, or zero if the resource has not been saturated. It was last at its limit at saturatedAt.
-	capacity    float64
+	capacity    average.Moving
 	saturatedAt time.Duration
 	// saturatedCount is the number of consecutive samples, up to the latest, whose wait exceeds saturationDelay.
 	saturatedCount int
 }
 
 // Operation is a result of StartOperation.
-type Operation struct{ startedAt time.Duration }
+type Operation struct {
+	startedAt time.Duration
+	weight    int
+}
 
 // StartOperation counts an operation as open until EndOperation. One that the resource has refused should not be ended.
-func (m *Meter) StartOperation() Operation {
+func (m *Meter) StartOperation() Operation { return m.StartWeightedOperation(1) }
+
+// StartWeightedOperation is StartOperation for one that counts as weight operations.
+func (m *Meter) StartWeightedOperation(weight int) Operation {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := m.advanceLocked()
-	m.getTick(0).startedCount++
-	m.getTick(0).openCount++
-	return Operation{now}
+	m.latestWeight = weight
+	m.getTick(0).startedCount += weight
+	m.getTick(0).openCount += weight
+	return Operation{now, weight}
 }
 
 // EndOperation ends operation. Only one with isDone counts for the latency and the rate of the resource.
@@ -100,15 +116,15 @@ func (m *Meter) EndOperation(operation Operation, isDone bool) {
 	defer m.mutex.Unlock()
 	now := m.advanceLocked()
 	if age := m.tickNumber - int(operation.startedAt/TickInterval); age < tickCount {
-		m.getTick(age).openCount--
+		m.getTick(age).openCount -= operation.weight
 	}
 	if !isDone {
 		return
 	}
-	m.getTick(0).endedCount++
+	m.getTick(0).endedCount += operation.weight
 	// The bound keeps a few very slow operations, as of one title or worker, from looking like a queue of all.
-	m.sampleLatency += min(now-operation.startedAt, 2*m.getMaxLatency())
-	if m.sampleCount++; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
+	m.sampleLatency += time.Duration(operation.weight) * min(now-operation.startedAt, 2*m.getMaxLatency())
+	if m.sampleCount += operation.weight; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
 		m.endSample(now)
 	}
 }
@@ -125,19 +141,29 @@ func (m *Meter) endSample(now time.Duration) {
 		m.baseLatencies[1] = max(latency, 1)
 	}
 	delay := latency - m.getBaseLatency()
+	m.updateCapacity(now, delay)
+}
+
+// updateCapacity follows a sample whose operations have waited for delay. One saturated sample can be a pause of the resource.
+func (m *Meter) updateCapacity(now, delay time.Duration) {
 	if m.saturatedCount++; delay <= saturationDelay {
 		m.saturatedCount = 0
 	}
-	switch {
-	case m.saturatedCount > recentRateCount:
-		m.capacity, m.saturatedAt = computeMean(m.getRecentRates()), now
-	case m.saturatedCount > 0:
-		// After a pause of the resource, the highest rate is that at which it has served its backlog.
-		m.capacity, m.saturatedAt = slices.Max(m.getRecentRates()), now
-	case m.capacity > 0 && delay > confirmationDelay && rate > targetUtilization*m.capacity:
+	switch rate := m.rates[rateCount-1]; {
+	case m.saturatedCount >= minSaturatedCount:
+		if now-m.saturatedAt > doublingTime {
+			m.capacity = average.Moving{}
+		}
+		if m.saturatedCount == minSaturatedCount {
+			m.capacity.AddSample(m.rates[rateCount-2], capacitySpan)
+		}
+		m.capacity.AddSample(rate, capacitySpan)
 		m.saturatedAt = now
-	case m.capacity > 0:
-		m.capacity = max(m.capacity, rate)
+	case m.capacity.Mean == 0:
+	case delay > confirmationDelay && rate > targetUtilization*m.capacity.Mean:
+		m.saturatedAt = now
+	default:
+		m.capacity.Mean = max(m.capacity.Mean, computeMean(m.getRecentRates()))
 	}
 }
 
@@ -192,18 +218,30 @@ func (m *Meter) AdmitNewcomer(utilization float64) State {
 	state := m.computeStateLocked(utilization)
 	if state == Free {
 		m.getTick(0).newcomerCount += startOperationCount
+		m.getTick(0).expectedCount += startOperationCount
 	}
 	return state
 }
 
+// ExpectNewcomer counts the first operations of a newcomer as load. Unlike AdmitNewcomer, it does not pace a burst.
+func (m *Meter) ExpectNewcomer() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advanceLocked()
+	m.getTick(0).expectedCount += startOperationCount * m.latestWeight
+}
+
 func (m *Meter) computeStateLocked(utilization float64) State {
 	now, windowTicks := m.advanceLocked(), int(m.getMaxLatency()/TickInterval)
-	startedCount, openCount := m.getTick(0).newcomerCount, m.getTick(0).newcomerCount
-	var endedCount, newcomerCount int
+	openCount := m.getTick(0).newcomerCount
+	var startedCount, endedCount, newcomerCount int
 	for age := range tickCount {
 		counted := m.getTick(age)
 		if startedCount += counted.startedCount; age <= 2*windowTicks {
 			openCount += counted.openCount
+		}
+		if age < startTicks {
+			startedCount += counted.expectedCount
 		}
 		if age > 0 && age <= windowTicks {
 			endedCount, newcomerCount = endedCount+counted.endedCount, newcomerCount+counted.newcomerCount
@@ -211,7 +249,7 @@ func (m *Meter) computeStateLocked(utilization float64) State {
 	}
 	load := max(float64(startedCount)/loadPeriod.Seconds(), computeMean(m.rates[:]))
 	switch {
-	case utilization >= 1 || startedCount > minSampleCount && (m.saturatedCount > 1 || load > m.computeMaxRate(now, utilization)):
+	case utilization >= 1 || startedCount > minSampleCount && (m.saturatedCount >= minSaturatedCount || load > m.computeMaxRate(now, utilization)):
 		return Full
 	// By Little's law, no more operations are open than end within their latency. Newcomers may need none of their own.
 	case openCount >= max(endedCount, newcomerCount, initialWindow):
@@ -224,8 +262,8 @@ func (m *Meter) computeStateLocked(utilization float64) State {
 // computeMaxRate returns the operations per second up to which newcomers start, or +Inf.
 func (m *Meter) computeMaxRate(now time.Duration, utilization float64) float64 {
 	maxRate := math.Inf(1)
-	if age := (now - m.saturatedAt).Seconds() / doublingTime.Seconds(); m.capacity > 0 {
-		maxRate = targetUtilization * m.capacity * (1 + age*age*age)
+	if age := (now - m.saturatedAt).Seconds() / doublingTime.Seconds(); m.capacity.Mean > 0 {
+		maxRate = targetUtilization * m.capacity.Mean * (1 + age*age*age)
 	}
 	if utilization > minKnownUtilization {
 		maxRate = min(maxRate, max(computeMean(m.getRecentRates()), initialWindow/loadPeriod.Seconds())/utilization)

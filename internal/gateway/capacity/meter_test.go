@@ -124,11 +124,13 @@ func TestNobodyIsRefusedBelowTheCapacity(t *testing.T) {
 
 func TestAPauseOfTheResourceLeavesNoLimit(t *testing.T) {
 	const viewerCount, arrivalPeriod = 2000, 100 * time.Second
-	result := (&model{
-		viewerCapacity: 10_000, gatewayCount: 1, viewerCount: viewerCount, arrivalPeriod: arrivalPeriod, latency: 50 * time.Millisecond,
-		pauseDuration: 1500 * time.Millisecond,
-	}).run(t)
-	require.Less(t, float64(result.refusedCount), viewerCount*4/arrivalPeriod.Seconds(), "only the arrivals of 4 s may wait")
+	for _, pauseDuration := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second} {
+		result := (&model{
+			viewerCapacity: 10_000, gatewayCount: 1, viewerCount: viewerCount, arrivalPeriod: arrivalPeriod, latency: 50 * time.Millisecond,
+			pauseDuration: pauseDuration,
+		}).run(t)
+		require.Less(t, float64(result.refusedCount), viewerCount*(pauseDuration+3*time.Second).Seconds()/arrivalPeriod.Seconds())
+	}
 }
 
 func TestReportedUtilizationLimitsTheLoadBeforeAnyQueue(t *testing.T) {

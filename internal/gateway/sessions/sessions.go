@@ -62,6 +62,7 @@ type stripe struct {
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed()}
 	table.starts.credit, table.starts.grantCounts = math.Inf(1), map[uint64]int{}
+	table.starts.egress = &table.Egress
 	table.turns.freeCount = turnsPerCore * runtime.GOMAXPROCS(0)
 	table.starts.suspensionExpiries = map[uint64]time.Duration{}
 	var fileLimit syscall.Rlimit

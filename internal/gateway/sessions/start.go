@@ -68,8 +68,8 @@ type startLimiter struct {
 	lastRetryAt time.Duration
 	// remuxWaitEnd is the latest retry deadline of a session that waits for remuxes.
 	remuxWaitEnd time.Duration
-	// egress is the state of Table.Egress at the latest sample.
-	egress capacity.State
+	// egress is Table.Egress.
+	egress *capacity.Meter
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
 	cpuDelay     average.Moving
 	initialDelay float64
@@ -106,7 +106,7 @@ func (g *startGrant) releaseLocked() {
 }
 
 func (l *startLimiter) hasCapacityLocked(nameHash uint64) bool {
-	if l.egress == capacity.Full {
+	if l.egress.GetState(0) == capacity.Full {
 		return false
 	} else if _, isSuspended := l.suspensionExpiries[nameHash]; !isSuspended && len(l.suspensionExpiries) > 0 {
 		return l.grants.Len() < ramp.MinSessionCount
@@ -118,11 +118,13 @@ func (l *startLimiter) hasCapacityLocked(nameHash uint64) bool {
 func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostpone bool) (*startGrant, time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.hasCapacityLocked(nameHash) || !canPostpone && l.egress == capacity.Queued {
+	isLinkQueued := l.egress.GetState(0) == capacity.Queued
+	if !l.hasCapacityLocked(nameHash) || isLinkQueued && !canPostpone {
 		return nil, l.scheduleRetryLocked(now, nameHash)
-	} else if canPostpone && (l.pacingTime > 0 && now > l.lastRetryAt || l.egress == capacity.Queued) {
+	} else if canPostpone && (l.pacingTime > 0 && now > l.lastRetryAt || isLinkQueued) {
 		return nil, 0
 	}
+	l.egress.ExpectNewcomer()
 	return l.addGrantLocked(now, nameHash), 0
 }
 
@@ -187,7 +189,6 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	now := time.Since(t.createdAt)
-	t.starts.egress = t.Egress.GetState(0)
 	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
