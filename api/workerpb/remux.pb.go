@@ -25,14 +25,15 @@ const (
 type RemuxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title *schedulerpb.TitleRef  `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
-	Track uint32                 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
-	Index uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// Make the segment ready before the response. It is false if the store already holds its digest.
-	ShouldPublish bool `protobuf:"varint,4,opt,name=should_publish,json=shouldPublish,proto3" json:"should_publish,omitempty"`
+	// A copied track, or one of pairs.
+	Track uint32 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
+	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The caller has another worker to ask.
 	MayDecline bool `protobuf:"varint,6,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	// Build nothing, but wait for the pending_scan of the previous response, for at most half a second.
-	AwaitedScan   *Scan `protobuf:"bytes,7,opt,name=awaited_scan,json=awaitedScan,proto3" json:"awaited_scan,omitempty"`
+	AwaitedScan *Scan `protobuf:"bytes,7,opt,name=awaited_scan,json=awaitedScan,proto3" json:"awaited_scan,omitempty"`
+	// The digests that the store holds, of the segments to rebuild. Without any, the worker makes the segments ready before it responds.
+	StoredDigests [][]byte `protobuf:"bytes,8,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,13 +89,6 @@ func (x *RemuxRequest) GetIndex() uint32 {
 	return 0
 }
 
-func (x *RemuxRequest) GetShouldPublish() bool {
-	if x != nil {
-		return x.ShouldPublish
-	}
-	return false
-}
-
 func (x *RemuxRequest) GetMayDecline() bool {
 	if x != nil {
 		return x.MayDecline
@@ -105,6 +99,13 @@ func (x *RemuxRequest) GetMayDecline() bool {
 func (x *RemuxRequest) GetAwaitedScan() *Scan {
 	if x != nil {
 		return x.AwaitedScan
+	}
+	return nil
+}
+
+func (x *RemuxRequest) GetStoredDigests() [][]byte {
+	if x != nil {
+		return x.StoredDigests
 	}
 	return nil
 }
@@ -164,10 +165,13 @@ func (x *Scan) GetUntilNs() int64 {
 
 type RemuxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// data is sealed with a segment key, as it would be in the store.
+	// They follow segment.Track.ListMembers. There are none for a split pair.
+	Segments [][]byte `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The SHA-256 of each segment's plaintext.
+	Digests [][]byte `protobuf:"bytes,8,rep,name=digests,proto3" json:"digests,omitempty"`
+	// Each segment is sealed with a segment key, which also authenticates its digest.
 	IsSealed bool `protobuf:"varint,2,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
-	// This call committed data or its digest. Otherwise the caller must compare data with the store.
+	// This call committed the segments or their digests. Otherwise the caller must compare them with the store.
 	IsCommitted bool `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
 	// If it is set, no other field is.
 	Failure *schedulerpb.Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -178,7 +182,9 @@ type RemuxResponse struct {
 	// The segment cannot be published before this scan. If it is set, no other field is.
 	PendingScan *Scan `protobuf:"bytes,7,opt,name=pending_scan,json=pendingScan,proto3" json:"pending_scan,omitempty"`
 	// The segment.Epoch of the commit, if is_committed.
-	Epoch         uint32 `protobuf:"fixed32,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"fixed32,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The time that the worker has waited for the commit.
+	CommitTimeUs  int64 `protobuf:"varint,11,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,9 +219,16 @@ func (*RemuxResponse) Descriptor() ([]byte, []int) {
 	return file_workerpb_remux_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RemuxResponse) GetData() []byte {
+func (x *RemuxResponse) GetSegments() [][]byte {
 	if x != nil {
-		return x.Data
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *RemuxResponse) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -265,6 +278,13 @@ func (x *RemuxResponse) GetPendingScan() *Scan {
 func (x *RemuxResponse) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RemuxResponse) GetCommitTimeUs() int64 {
+	if x != nil {
+		return x.CommitTimeUs
 	}
 	return 0
 }
@@ -345,20 +365,21 @@ var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xfc\x01\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\x82\x02\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\x12%\n" +
-	"\x0eshould_publish\x18\x04 \x01(\bR\rshouldPublish\x12\x1f\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x1f\n" +
 	"\vmay_decline\x18\x06 \x01(\bR\n" +
 	"mayDecline\x12;\n" +
-	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScanJ\x04\b\x05\x10\x06\"5\n" +
+	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScan\x12%\n" +
+	"\x0estored_digests\x18\b \x03(\fR\rstoredDigestsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
-	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xb4\x02\n" +
-	"\rRemuxResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
+	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xfc\x02\n" +
+	"\rRemuxResponse\x12\x1a\n" +
+	"\bsegments\x18\x01 \x03(\fR\bsegments\x12\x18\n" +
+	"\adigests\x18\b \x03(\fR\adigests\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x128\n" +
 	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\x12!\n" +
@@ -367,7 +388,8 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"isDeclined\x12;\n" +
 	"\fpending_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vpendingScan\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\aR\x05epoch\"\x0f\n" +
+	" \x01(\aR\x05epoch\x12$\n" +
+	"\x0ecommit_time_us\x18\v \x01(\x03R\fcommitTimeUs\"\x0f\n" +
 	"\rProbeResponse\"\x0f\n" +
 	"\rFaultResponse2\xfb\x01\n" +
 	"\fRemuxService\x12L\n" +

@@ -31,7 +31,7 @@ const (
 //
 // RemuxService lets gateways get the segments of copied tracks without a claim.
 type RemuxServiceClient interface {
-	// Remux builds one segment from the source.
+	// Remux builds one segment, or a pair of them, from the source.
 	Remux(ctx context.Context, in *RemuxRequest, opts ...grpc.CallOption) (*RemuxResponse, error)
 	// Probe publishes the manifest of a title, beside the worker's claims.
 	Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error)
@@ -83,7 +83,7 @@ func (c *remuxServiceClient) ReportFault(ctx context.Context, in *schedulerpb.Fa
 //
 // RemuxService lets gateways get the segments of copied tracks without a claim.
 type RemuxServiceServer interface {
-	// Remux builds one segment from the source.
+	// Remux builds one segment, or a pair of them, from the source.
 	Remux(context.Context, *RemuxRequest) (*RemuxResponse, error)
 	// Probe publishes the manifest of a title, beside the worker's claims.
 	Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error)

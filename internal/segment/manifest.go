@@ -74,9 +74,12 @@ type TrackInfo struct {
 	InitSegment []byte `json:"init_segment,omitempty"`
 }
 
-// FindFirstFrame is FrameRate.FirstFrame for frames that start Phase later.
+// FindFirstFrame is FrameRate.FirstFrame for frames that start Phase later, or for an index of Starts.
 func (t *TrackInfo) FindFirstFrame(index uint32) int64 {
 	rate := t.FrameRate
+	if t.Starts != nil {
+		return rate.FindFrameFrom(t.Starts[index])
+	}
 	return (int64(GetStart(index)/time.Second)*rate.Frames - t.Phase + rate.Seconds - 1) / rate.Seconds
 }
 

@@ -12,6 +12,8 @@ type Original struct {
 	// HasAlignedRenditions means that encoded video has a keyframe at each segment start of TrackOriginal.
 	// It is set if those segments are too long for a player to switch between them and the grid.
 	HasAlignedRenditions bool `json:"has_aligned_renditions,omitempty"`
+	// PairedAudio, if set, is the track that is stored in pairs with TrackOriginal. All copied audio then has its Starts.
+	PairedAudio Track `json:"paired_audio,omitempty"`
 	// IsStandalone means that players cannot switch between TrackOriginal and a rendition, so no playlist lists both.
 	IsStandalone bool `json:"is_standalone,omitempty"`
 	// IsRotated means that players must apply the matrix in the init segment of TrackOriginal.
@@ -37,7 +39,7 @@ func (m *Manifest) OmitAddedCopies(stored *Manifest) *Manifest {
 	m.Original.Tracks = slices.DeleteFunc(slices.Clone(m.Original.Tracks),
 		func(info TrackInfo) bool { return stored.FindTrack(info.Track) == nil })
 	if len(m.Original.Tracks) == 0 {
-		m.Original.IsStandalone, m.Original.IsRotated = false, false
+		m.Original.IsStandalone, m.Original.IsRotated, m.Original.PairedAudio = false, false, 0
 	}
 	return m
 }

@@ -90,7 +90,7 @@ func (t Track) Ordinal() int { return int(t & 0xff) }
 // IsCopied reports whether the track holds packets of the source. Its segments are remuxed on request,
 // and scheduled only if that fails.
 func (t Track) IsCopied() bool {
-	return t == TrackOriginal || t.Kind() == KindAudio && t&copiedFlag != 0
+	return (t.Kind() == KindVideo || t.Kind() == KindAudio) && t&copiedFlag != 0
 }
 
 // IsAligned reports whether the track is an encoded rendition on the timeline of
@@ -118,7 +118,9 @@ func (t Track) String() string {
 	switch {
 	case t == TrackOriginal:
 		return originalName
-	case t.IsCopied():
+	case t.IsPair():
+		return originalName + "+" + t.ListMembers()[1].ToEncoded().String()
+	case t.IsCopied() && t.Kind() == KindAudio:
 		return originalName + "-" + (t &^ copiedFlag).String()
 	case t.IsAligned():
 		return t.ToEncoded().String() + alignedSuffix

@@ -81,17 +81,17 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	} else if err != nil {
 		s.node.Logger.Warn("remux failed", "title", request.GetTitle().GetId(),
 			"track", segment.Track(request.GetTrack()).String(), "index", request.GetIndex(), "error", err)
-		if errors.Is(err, media.ErrNeedsEncode) && request.GetShouldPublish() {
+		if errors.Is(err, media.ErrNeedsEncode) && len(request.GetStoredDigests()) == 0 {
 			return &workerpb.RemuxResponse{NeedsEncode: true}, nil
 		} else if err = convertStoreOutage(err); problem.GetCode(err) == problem.Internal && errors.Is(err, context.DeadlineExceeded) {
 			err = problem.Errorf(problem.Busy, "%w", err) // The store has not answered.
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil
 	}
-	if len(response.GetData()) > 0 {
+	for _, data := range response.GetSegments() {
 		s.remuxCount.Inc()
+		s.remuxBytes.Add(float64(len(data)))
 	}
-	s.remuxBytes.Add(float64(len(response.GetData())))
 	return response, nil
 }
 
@@ -105,8 +105,8 @@ func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRe
 }
 
 func (s *remuxServer) runRequest(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	return s.remuxer.Remux(ctx, request,
-		s.newScanRequester(request.GetTitle().Decode(), segment.Track(request.GetTrack()), request.GetIndex(), 0))
+	track := segment.Track(request.GetTrack()).ListMembers()[0]
+	return s.remuxer.Remux(ctx, request, s.newScanRequester(request.GetTitle().Decode(), track, request.GetIndex(), 0))
 }
 
 // ReportFault implements workerpb.RemuxServiceServer.

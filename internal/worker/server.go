@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/profile"
@@ -23,7 +21,7 @@ const (
 // serveNodes answers gateways and other workers on config.Listener for the worker's lifetime.
 func (w *worker) serveNodes(config Config) {
 	server := w.node.Transport.NewServer(
-		grpc.ForceServerCodecV2(remuxCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ForceServerCodecV2(workerpb.Codec),
 		grpc.WriteBufferSize(writeBufferBytes), grpc.NumStreamWorkers(handlerGoroutineCount))
 	remuxes := newRemuxServer(w, config)
 	remuxes.onFault = func(message string) {

@@ -72,6 +72,15 @@ func ReadKeyID(ciphertext []byte) string {
 
 // Seal implements storeclient.Sealer.
 func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
+	return k.sealPlaintext(plaintext, key.AppendTo(nil))
+}
+
+// SealWithDigest is Seal that also authenticates the digest of plaintext, so that the receiver need not compute it.
+func (k *Keyring) SealWithDigest(key segment.Key, digest segment.Digest, plaintext []byte) ([]byte, error) {
+	return k.sealPlaintext(plaintext, append(key.AppendTo(nil), digest[:]...))
+}
+
+func (k *Keyring) sealPlaintext(plaintext, associatedData []byte) ([]byte, error) {
 	header := bufferpool.Get(headerBytes + len(plaintext) + tagBytes)[:headerBytes]
 	header[0] = formatVersion
 	copy(header[1:], k.activeID)
@@ -80,21 +89,21 @@ func (k *Keyring) Seal(key segment.Key, plaintext []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return aead.Seal(header, zeroNonce[:], plaintext, key.AppendTo(nil)), nil
+	return aead.Seal(header, zeroNonce[:], plaintext, associatedData), nil
 }
 
 // Open implements storeclient.Sealer. It fails with problem.WrongKey if the
 // keyring lacks the key that sealed ciphertext.
 func (k *Keyring) Open(key segment.Key, ciphertext []byte) ([]byte, error) {
-	return k.appendPlaintext(nil, key, ciphertext)
+	return k.appendPlaintext(nil, key, nil, ciphertext)
 }
 
-// OpenInPlace is Open without an allocation. It overwrites ciphertext.
-func (k *Keyring) OpenInPlace(key segment.Key, ciphertext []byte) ([]byte, error) {
-	return k.appendPlaintext(ciphertext[min(headerBytes, len(ciphertext)):][:0], key, ciphertext)
+// OpenWithDigest reverses SealWithDigest. The result is in the memory of ciphertext.
+func (k *Keyring) OpenWithDigest(key segment.Key, digest segment.Digest, ciphertext []byte) ([]byte, error) {
+	return k.appendPlaintext(ciphertext[min(headerBytes, len(ciphertext)):][:0], key, digest[:], ciphertext)
 }
 
-func (k *Keyring) appendPlaintext(buffer []byte, key segment.Key, ciphertext []byte) ([]byte, error) {
+func (k *Keyring) appendPlaintext(buffer []byte, key segment.Key, digest, ciphertext []byte) ([]byte, error) {
 	id := ReadKeyID(ciphertext)
 	if id == "" {
 		return nil, fmt.Errorf("object %s is not in sealed format version %d", key, formatVersion)
@@ -107,7 +116,7 @@ func (k *Keyring) appendPlaintext(buffer []byte, key segment.Key, ciphertext []b
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := aead.Open(buffer, zeroNonce[:], ciphertext[headerBytes:], key.AppendTo(nil))
+	plaintext, err := aead.Open(buffer, zeroNonce[:], ciphertext[headerBytes:], append(key.AppendTo(nil), digest...))
 	if err != nil {
 		return nil, fmt.Errorf("unseal object %s: %w", key, err)
 	}

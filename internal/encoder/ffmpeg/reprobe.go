@@ -20,6 +20,7 @@ func (e *Encoder) AdoptSettings(stored *segment.Manifest) encoder.Encoder {
 	prober := *e
 	// A version without an original can gain one under the current limit.
 	prober.usesBFrames, prober.copyLimits.AudioBitsPerSecond = false, 0
+	prober.copyLimits.KeepsAudioGrid = stored.Original.PairedAudio == 0
 	if prober.copyLimits.KeepsGrid = !stored.Original.HasAlignedRenditions; len(stored.Original.Tracks) > 0 {
 		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/worker/workerclient"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 type Workers interface {
 	HasReachableWorker() bool
 	StartProbe(title segment.TitleRef)
-	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (storeclient.Object, bool, error)
+	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (workerclient.Result, error)
 }
 
 // Config holds the collaborators of Originals.
@@ -59,13 +60,15 @@ func NewOriginals(config Config) *Originals {
 
 // FetchSegment returns the segment at key of title, whose ID is titleID. If that needs an encode, it prefetches the next ones.
 func (o *Originals) FetchSegment(
-	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, timeline segment.Timeline,
+	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, manifest *segment.Manifest,
 ) (*storeview.Object, error) {
-	return o.fetchOrReplace(ctx, title, titleID, key, timeline, 0)
+	return o.fetchOrReplace(ctx, title, titleID, storeview.CopyRequest{Key: key}, manifest, 0)
 }
 
-func (o *Originals) newRemux(titleID string, key segment.Key, timeline segment.Timeline) storeview.RemuxFunc {
-	return func(ctx context.Context, shouldPublish bool) (_ storeclient.Object, _ bool, err error) {
+// newRemux returns the function that builds the segment at key, which starts at position, or its pair.
+func (o *Originals) newRemux(titleID string, key segment.Key, position time.Duration) storeview.RemuxFunc {
+	return func(ctx context.Context, track segment.Track, storedDigests [][]byte) (_ []storeclient.Object, _ bool, err error) {
+		shouldPublish := len(storedDigests) == 0
 		defer func(startedAt time.Time) {
 			if wait := time.Since(startedAt); shouldPublish && (err == nil || wait > demand.MustDeadline) {
 				o.config.Monitor.RemuxWaits.AddWait(wait)
@@ -77,12 +80,13 @@ func (o *Originals) newRemux(titleID string, key segment.Key, timeline segment.T
 		}
 		title, err := requireVersion(ctx, titleID, key.Title.Version)
 		if err != nil {
-			return storeclient.Object{}, false, err
+			return nil, false, err
 		}
 		defer o.meterCall(ctx)(&err)
-		return o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
-			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index, ShouldPublish: shouldPublish,
-		}, timeline.GetStart(key.Index))
+		result, err := o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
+			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(track), Index: key.Index, StoredDigests: storedDigests,
+		}, position)
+		return result.Segments, result.IsCommitted, err
 	}
 }
 
@@ -99,19 +103,20 @@ func (o *Originals) meterCall(ctx context.Context) (endCall func(*error)) {
 // PrefetchSegments makes the segments of a copied track in the must intervals ready. A remux
 // is so fast that the other tiers would only cost reads of the source that nobody watches.
 func (o *Originals) PrefetchSegments(
-	title segment.TitleRef, track segment.Track, timeline segment.Timeline, intervals []viewer.Interval,
+	title segment.TitleRef, track segment.Track, manifest *segment.Manifest, intervals []viewer.Interval,
 ) {
 	for _, interval := range intervals {
 		if interval.Tier == demand.Must {
-			o.prefetchInterval(title, track, timeline, interval, interval.Start)
+			o.prefetchInterval(title, track, manifest, interval, interval.Start)
 		}
 	}
 }
 
 // prefetchInterval starts a fetch of each missing segment in interval, for a playhead at position.
 func (o *Originals) prefetchInterval(
-	title segment.TitleRef, track segment.Track, timeline segment.Timeline, interval viewer.Interval, position time.Duration,
+	title segment.TitleRef, track segment.Track, manifest *segment.Manifest, interval viewer.Interval, position time.Duration,
 ) {
+	timeline := manifest.GetTimeline(manifest.FindTrack(track))
 	for index, last := timeline.FindIndex(interval.Start), timeline.FindIndex(interval.End-1); index <= last; index++ {
 		key, readiness := title.Key(track, index), o.config.View.AcquireTitle(title.ID, title.TitleVersion)
 		if readiness.IsReady(track, index) || !o.prefetchPermits.TryAcquire(1) {
@@ -124,7 +129,8 @@ func (o *Originals) prefetchInterval(
 			ctx, cancel := context.WithTimeout(o.config.GetClusterContext(), viewer.RequestTimeout)
 			defer cancel()
 			// The next statement retries, and a request for the segment reports the cause.
-			_, _ = o.fetchOrReplace(ctx, readiness, title.ID, key, timeline, max(timeline.GetStart(index)-position, 0))
+			request := storeview.CopyRequest{Key: key, IsPrefetch: true}
+			_, _ = o.fetchOrReplace(ctx, readiness, title.ID, request, manifest, max(timeline.GetStart(index)-position, 0))
 		}()
 	}
 }

@@ -22,12 +22,14 @@ const (
 	typicalSourceBytes = 1_000_000
 )
 
-// fetchOrReplace returns the segment at key, which a playhead reaches after lead. If it cannot be copied, a claim encodes it.
+// fetchOrReplace returns the segment at request.Key, which a playhead reaches after lead. If it cannot be copied, a claim encodes it.
 func (o *Originals) fetchOrReplace(
-	ctx context.Context, readiness *storeview.Title, titleID string, key segment.Key, timeline segment.Timeline, lead time.Duration,
+	ctx context.Context, readiness *storeview.Title, titleID string, request storeview.CopyRequest,
+	manifest *segment.Manifest, lead time.Duration,
 ) (*storeview.Object, error) {
-	remux := o.newRemux(titleID, key, timeline)
-	object, err := readiness.FetchCopied(ctx, key, remux)
+	key, timeline := request.Key, manifest.GetTimeline(manifest.FindTrack(request.Key.Track))
+	request.StoredTrack, request.Remux = manifest.FindStoredTrack(key.Track), o.newRemux(titleID, key, timeline.GetStart(key.Index))
+	object, err := readiness.FetchCopied(ctx, request)
 	if !errors.Is(err, media.ErrNeedsEncode) {
 		return object, err
 	}
@@ -40,12 +42,12 @@ func (o *Originals) fetchOrReplace(
 		withdraw := o.config.StateDemand(buildReplacementDemand(title, key, end-start, lead))
 		context.AfterFunc(ctx, func() { time.AfterFunc(replacementRetention, withdraw) })
 		if lead == 0 && end < timeline.End {
-			o.prefetchInterval(title, key.Track, timeline, viewer.Interval{Start: end, End: end + replacementLookahead}, start)
+			o.prefetchInterval(title, key.Track, manifest, viewer.Interval{Start: end, End: end + replacementLookahead}, start)
 		}
 	}); err != nil {
 		return nil, err
 	}
-	return readiness.FetchCopied(ctx, key, remux)
+	return readiness.FetchCopied(ctx, request)
 }
 
 // buildReplacementDemand returns the demand for the segment at key, which lasts duration. It belongs to no session,

@@ -25,6 +25,7 @@ func (s *fakeSchedulers) setRemuxLoad(load float64) {
 func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.addOriginal()
+		h.startHeldGet(formatFilmURL("original/0.m4s")) // Only a second request caches the segment.
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/0.m4s?session=minted_playing")).Code)
 		h.schedulers.setRemuxLoad(1)
 

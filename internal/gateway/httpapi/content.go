@@ -71,7 +71,12 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	if transfer == nil {
 		return overBudgetError{byteCount: int64(len(object.Data))}
 	}
-	defer s.SendBudget.EndTransfer(transfer)
+	isWritten := false // After a failed write, HTTP/2 can still be reading the body.
+	defer func() {
+		if s.SendBudget.EndTransfer(transfer); isWritten {
+			object.Recycle()
+		}
+	}()
 	openRequest := longpoll.StartResponse(c.request)
 	s.SendBudget.SetConnection(transfer, coalesce.GetConnection(openRequest))
 
@@ -85,7 +90,7 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {
 		// http.ServeContent would copy the body through a 32 KB buffer, with one system call for each part.
 		header["Content-Length"] = object.ContentLength
-		_ = coalesce.WriteBody(c.writer, openRequest, object.Data)
+		isWritten = coalesce.WriteBody(c.writer, openRequest, object.Data) == nil
 	} else if requested := parsePlainRange(c.request); requested.Length > 0 && requested.Offset < object.Size {
 		end := min(requested.Offset+requested.Length, object.Size)
 		header["Content-Range"] = []string{fmt.Sprintf("bytes %d-%d/%d", requested.Offset, end-1, object.Size)}

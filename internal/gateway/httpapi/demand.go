@@ -95,7 +95,7 @@ func (s *server) applyStatement(
 	for _, name := range tracks {
 		track := manifest.FindTrack(name)
 		if readyEnd = min(readyEnd, s.findReadyEnd(title, manifest, track, statement.Position)); name.IsCopied() {
-			s.originals.PrefetchSegments(title, name, manifest.GetTimeline(track), intervals)
+			s.originals.PrefetchSegments(title, name, manifest, intervals)
 		}
 	}
 	// The scheduler's report predates this statement, which may have taken an offer.

@@ -15,12 +15,12 @@ import (
 
 // fetchCopiedSegment returns a segment of a copied track. It involves no scheduler.
 func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment.Key) (*storeview.Object, error) {
-	manifest, track, err := s.findSegment(c, key)
+	manifest, _, err := s.findSegment(c, key)
 	if err != nil {
 		return nil, err
 	}
 	if s.requireLatestEpoch(c) != nil {
-		if err := title.RequireStored(c.getContext(), key); err != nil {
+		if err := title.RequireStored(c.getContext(), key, manifest.FindStoredTrack(key.Track)); err != nil {
 			return nil, err
 		}
 	} else if !title.IsReady(key.Track, key.Index) {
@@ -31,7 +31,7 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if canMove && (!c.heldAt.IsZero() || title.HasDigestRecords()) {
 		c.cancelAfter(s.GetWorkerLinkContext(), ErrNoWorker)
 	}
-	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.GetTimeline(track))
+	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.Manifest)
 }
 
 // describeOriginal returns nil for a title without an original.

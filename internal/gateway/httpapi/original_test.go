@@ -22,6 +22,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/worker/workerclient"
 )
 
 // fakeWorkers builds formatSegmentBody in a second.
@@ -36,16 +37,17 @@ func (w *fakeWorkers) StartProbe(segment.TitleRef) { w.probeCount.Add(1) }
 
 func (w *fakeWorkers) HasReachableWorker() bool { return !w.isUnreachable }
 
-func (w *fakeWorkers) Remux(
-	_ context.Context, request *workerpb.RemuxRequest, _ time.Duration,
-) (storeclient.Object, bool, error) {
+func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _ time.Duration) (workerclient.Result, error) {
 	w.remuxCount.Add(1)
 	time.Sleep(time.Second)
 	if w.loseRace != nil {
 		w.loseRace()
 	}
 	data := []byte(formatSegmentBody(request.GetIndex()))
-	return storeclient.Object{Data: data, Digest: segment.ComputeDigest(data)}, request.GetShouldPublish() && w.loseRace == nil, nil
+	return workerclient.Result{
+		Segments:    []storeclient.Object{{Data: data, Digest: segment.ComputeDigest(data)}},
+		IsCommitted: request.GetStoredDigests() == nil && w.loseRace == nil,
+	}, nil
 }
 
 // addOriginal gives film an original with segments of 9 s, and a copy of its default audio.

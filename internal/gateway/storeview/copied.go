@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/problem"
@@ -17,26 +18,79 @@ const readinessCheckInterval = 500 * time.Millisecond
 
 var errBecameReady = errors.New("another call has made the segment ready")
 
-// RemuxFunc has a worker build one copied segment. isCommitted reports that this call made exactly those bytes ready.
-type RemuxFunc func(ctx context.Context, shouldPublish bool) (built storeclient.Object, isCommitted bool, err error)
+// RemuxFunc has a worker build the segments of an object of track. With storedDigests it rebuilds them. Without,
+// isCommitted reports that this call made exactly those bytes ready. The caller owns the memory of built.
+type RemuxFunc func(
+	ctx context.Context, track segment.Track, storedDigests [][]byte,
+) (built []storeclient.Object, isCommitted bool, err error)
 
-// FetchCopied returns the segment of a copied track at key. It calls remux, once for all concurrent
-// requests, if the segment is not ready or the store holds only its digest.
-func (t *Title) FetchCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (*Object, error) {
-	if object, err := t.fetchFromPeer(ctx, key, ByteRange{}); object != nil || err != nil {
-		return object, err
+// CopyRequest selects a segment of a copied track.
+type CopyRequest struct {
+	Key segment.Key
+	// StoredTrack is the result of segment.Manifest.FindStoredTrack.
+	StoredTrack segment.Track
+	Remux       RemuxFunc
+	// IsPrefetch means that the caller does not use the result.
+	IsPrefetch bool
+}
+
+// FetchCopied returns the segment of request. It calls Remux, once for all concurrent requests
+// for that segment or its pair, if the segment is not ready or the store holds only its digest.
+func (t *Title) FetchCopied(ctx context.Context, request CopyRequest) (*Object, error) {
+	key, storedKey := request.Key, request.Key.Title.Key(request.StoredTrack, request.Key.Index)
+	if !request.IsPrefetch {
+		t.recordRequest(key)
 	}
-	return t.awaitFetch(ctx, fetchID{key, fromRemux}, func(ctx context.Context) (*Object, error) {
-		object, err := t.loadCopied(ctx, key, remux)
+	for {
+		if !request.IsPrefetch {
+			if object := cmp.Or(t.takeUnsent(key), t.GetCached(key)); object != nil {
+				return object, nil
+			}
+		}
+		if object, err := t.fetchFromPeer(ctx, key, ByteRange{}); object != nil || err != nil {
+			return object, err
+		}
+		switch object, err := t.fetchMember(ctx, fetchID{storedKey, fromRemux}, key.Track, request.Remux); {
+		case err != nil:
+			return nil, err
+		case object == nil:
+			storedKey = key
+		case !object.isUnshared || request.IsPrefetch:
+			return object, nil
+		}
+	}
+}
+
+// fetchMember returns the segment of track in the object of id, or nil if that is a split pair. remux is nil for a peer's request.
+func (t *Title) fetchMember(ctx context.Context, id fetchID, track segment.Track, remux RemuxFunc) (*Object, error) {
+	tracks := id.Track.ListMembers()
+	loaded, err := t.awaitFetch(ctx, id, func(ctx context.Context) (*Object, error) {
+		copies, isRemuxed, err := t.loadCopies(ctx, id.Key, remux)
 		if err != nil {
 			return nil, err
 		}
-		return t.CacheObject(key, object)
+		keep, members := t.CacheObject, make([]*Object, len(tracks))
+		if isRemuxed {
+			keep = t.keepUnsent
+		}
+		for offset, copied := range copies {
+			if members[offset], err = keep(id.Title.Key(tracks[offset], id.Index), copied); err != nil {
+				return nil, err
+			}
+		}
+		if id.Track.IsPair() {
+			return &Object{members: members}, nil
+		}
+		return members[0], nil
 	})
+	if err != nil || !id.Track.IsPair() {
+		return loaded, err
+	}
+	return loaded.members[slices.Index(tracks, track)], nil
 }
 
 // remuxUntilReady abandons the remux, with an empty result, once key is ready. No worker may be reachable.
-func (t *Title) remuxUntilReady(ctx context.Context, key segment.Key, remux RemuxFunc) (storeclient.Object, bool, error) {
+func (t *Title) remuxUntilReady(ctx context.Context, key segment.Key, remux RemuxFunc) ([]storeclient.Object, bool, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -46,38 +100,75 @@ func (t *Title) remuxUntilReady(ctx context.Context, key segment.Key, remux Remu
 			}
 		}
 	}()
-	built, isCommitted, err := remux(ctx, true)
+	built, isCommitted, err := remux(ctx, key.Track, nil)
 	if err != nil && errors.Is(context.Cause(ctx), errBecameReady) {
-		return storeclient.Object{}, false, nil
+		return nil, false, nil
 	}
 	return built, isCommitted, err
 }
 
-func (t *Title) loadCopied(ctx context.Context, key segment.Key, remux RemuxFunc) (built storeclient.Object, err error) {
-	if !t.IsReady(key.Track, key.Index) {
+// loadCopies returns the committed segments of the object at key, and whether they are a result of remux.
+func (t *Title) loadCopies(ctx context.Context, key segment.Key, remux RemuxFunc) (built []storeclient.Object, isRemuxed bool, err error) {
+	if remux != nil && !t.IsReady(key.Track, key.Index) {
 		var isCommitted bool
-		if built, isCommitted, err = t.remuxUntilReady(ctx, key, remux); isCommitted || errors.Is(err, context.Canceled) {
-			return built, err
+		built, isCommitted, err = t.remuxUntilReady(ctx, key, remux)
+		if isCommitted && err == nil || errors.Is(err, context.Canceled) {
+			return built, true, err
 		}
 	}
-	// Readiness can lag, so the store may have the segment even if the remux failed.
+	// Readiness can lag, so the store may have the object even if the remux failed.
 	stored, readErr := t.view.readStored(ctx, key, nil)
 	if readErr != nil {
-		return stored, cmp.Or(err, readErr)
+		return nil, false, cmp.Or(err, readErr)
 	}
-	expected, isRecord := segment.DecodeDigestRecord(stored.Data)
-	if !isRecord {
-		return stored, nil
+	copies, decodeErr := segment.DecodeCopies(key.Track, stored.Data, stored.Digest)
+	if len(copies) == 0 || copies[0].Data != nil {
+		built = nil
+		for _, copied := range copies {
+			stored.Data, stored.Digest = copied.Data, copied.Digest
+			built = append(built, stored)
+		}
+		return built, false, decodeErr
+	} else if remux == nil {
+		return nil, false, errNotShared
 	}
 	t.hasDigestRecords.Store(true)
-	if built.Data == nil && err == nil {
-		built, _, err = remux(ctx, false)
+	if built == nil && err == nil {
+		digests := make([][]byte, len(copies))
+		for offset := range copies {
+			digests[offset] = copies[offset].Digest[:]
+		}
+		built, _, err = remux(ctx, key.Track, digests)
 	}
-	if err == nil && built.Digest != expected {
+	if err == nil && !slices.EqualFunc(built, copies, func(a storeclient.Object, b segment.Copy) bool { return a.Digest == b.Digest }) {
 		err = problem.Errorf(problem.SourceUnavailable,
 			"segment %d of track %s differs from its committed digest: the source has changed", key.Index, key.Track)
 	}
-	// The caller refuses an unsealed object of an encrypted title, and so also an unsealed record.
-	built.IsSealed, built.Epochs = built.IsSealed && stored.IsSealed, stored.Epochs
-	return built, err
+	for offset := range built {
+		// The caller refuses an unsealed object of an encrypted title, and so also an unsealed record.
+		built[offset].IsSealed, built[offset].Epochs = built[offset].IsSealed && stored.IsSealed, stored.Epochs
+	}
+	return built, true, err
+}
+
+// addPairsLocked adds the segments in the ready pairs of track at indexes to sets.
+func (t *Title) addPairsLocked(sets indexSets, track segment.Track, indexes segment.Range) {
+	t.pairTrack = track
+	for _, member := range track.ListMembers() {
+		for index := indexes.Start; index < indexes.End; index++ {
+			if !t.ready[track.ToSplit()].Contains(index) {
+				sets.addRanges(member, segment.Range{Start: index, End: index + 1})
+			}
+		}
+	}
+}
+
+// findStoredKey returns the key of the ready pair that holds the segment at key, or else key.
+func (t *Title) findStoredKey(key segment.Key) segment.Key {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slices.Contains(t.pairTrack.ListMembers(), key.Track) && t.ready[t.pairTrack].Contains(key.Index) {
+		key.Track = t.pairTrack
+	}
+	return key
 }

@@ -52,12 +52,17 @@ func (v *View) IntersectEpochs(sources []segment.EpochRange) (segment.EpochRange
 	return result, nil
 }
 
-// RequireStored fails with ErrEpochEnded if the store lacks key. Readiness is no evidence of that, since a reset clears it.
-func (t *Title) RequireStored(ctx context.Context, key segment.Key) error {
+// RequireStored fails with ErrEpochEnded if the store lacks the copied segment at key, also as a part of
+// an object of storedTrack. Readiness is no evidence of that, since a reset clears it.
+func (t *Title) RequireStored(ctx context.Context, key segment.Key, storedTrack segment.Track) error {
 	if t.IsReady(key.Track, key.Index) {
 		return nil
-	} else if _, err := t.view.readStored(ctx, key, nil); !errors.Is(err, model.ErrNotFound) {
-		return err
 	}
-	return ErrEpochEnded
+	stored, err := t.view.readStored(ctx, key.Title.Key(storedTrack, key.Index), nil)
+	if errors.Is(err, model.ErrNotFound) {
+		return ErrEpochEnded
+	} else if copies, _ := segment.DecodeCopies(storedTrack, stored.Data, stored.Digest); err == nil && len(copies) == 0 {
+		return t.RequireStored(ctx, key, key.Track)
+	}
+	return err
 }

@@ -228,16 +228,18 @@ func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Ent
 // CacheObject adds verified bytes that are committed, or derive from committed ones.
 // It holds the mutex, so that a purge either precedes it or finds key among the ready ones.
 func (t *Title) CacheObject(key segment.Key, verified storeclient.Object) (*Object, error) {
-	object := NewObject(verified)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.cacheObjectLocked(key, NewObject(verified))
+}
+
+func (t *Title) cacheObjectLocked(key segment.Key, object *Object) (*Object, error) {
 	if !t.isLive.Load() {
 		return nil, ErrPurged
-	} else if !t.view.isCurrent(object.Epochs) {
-		return object, nil
+	} else if t.view.isCurrent(object.Epochs) {
+		t.ready.addKey(key)
+		t.established.addKey(key)
+		t.view.cache.Set(key, object)
 	}
-	t.ready.addKey(key)
-	t.established.addKey(key)
-	t.view.cache.Set(key, object)
 	return object, nil
 }

@@ -17,6 +17,10 @@ type Object struct {
 	// Data starts at Offset in an object of Size bytes, to which Digest belongs. Only Title.FetchRange returns less than all.
 	Offset, Size                    int
 	ETag, ReprDigest, ContentLength []string
+	// isUnshared means that at most one response uses Data: see Title.keepUnsent.
+	isUnshared bool
+	// members is the only field of a pair. It follows segment.Track.ListMembers, and holds nil for a split pair.
+	members []*Object
 }
 
 // NewObject formats the header values of stored.

@@ -25,5 +25,6 @@ func (t *Title) clearReadiness() (wasPurged bool) {
 	defer t.mutex.Unlock()
 	clear(t.ready)
 	clear(t.established)
+	t.dropUnsentLocked()
 	return t.isSynchronized && !t.isLive.Load()
 }

@@ -3,7 +3,6 @@ package storeview
 import (
 	"cmp"
 	"context"
-	"errors"
 	"hash/maphash"
 	"sync/atomic"
 	"time"
@@ -120,13 +119,10 @@ func (v *View) ReadForPeer(ctx context.Context, key segment.Key) (*Object, error
 	if !key.Track.IsCopied() {
 		return title.fetchStored(ctx, key, func() error { return errNotShared })
 	}
-	return title.awaitFetch(ctx, fetchID{key, withoutRemux}, func(ctx context.Context) (*Object, error) {
-		stored, err := v.readStored(ctx, key, nil)
-		if _, isRecord := segment.DecodeDigestRecord(stored.Data); err != nil || isRecord {
-			return nil, errors.Join(errNotShared, err)
-		}
-		return title.CacheObject(key, stored)
-	})
+	if object, err := title.fetchMember(ctx, fetchID{title.findStoredKey(key), withoutRemux}, key.Track, nil); object != nil || err != nil {
+		return object, err
+	}
+	return title.fetchMember(ctx, fetchID{key, withoutRemux}, key.Track, nil)
 }
 
 // CountPeers returns the number of other gateways whose caches this one uses.

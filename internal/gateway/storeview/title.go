@@ -35,6 +35,11 @@ type Title struct {
 	// established holds the objects that were ready at the start of the subscription, or have been cached since.
 	established indexSets
 	fetches     map[fetchID]*sharedFetch
+	// pairTrack is the track of the pairs in ready, if there are any.
+	pairTrack segment.Track
+	// requested and repeated hold the copied segments that have had at least one and two requests.
+	requested, repeated indexSets
+	unsent              map[segment.Key]unsentObject
 }
 
 type indexSets map[segment.Track]segment.IndexSet
@@ -153,8 +158,11 @@ func (t *Title) applyEvent(event model.Event) {
 	}
 	switch event.Kind {
 	case model.EventReady:
-		t.ready.addKey(event.Entry.Key)
-		if fetch := t.fetches[fetchID{Key: event.Entry.Key}]; fetch != nil {
+		key := event.Entry.Key
+		if t.ready.addKey(key); key.Track.IsPair() {
+			t.addPairsLocked(t.ready, key.Track, segment.Range{Start: key.Index, End: key.Index + 1})
+		}
+		if fetch := t.fetches[fetchID{Key: key}]; fetch != nil {
 			fetch.sendSignal(fetchSignal{entry: new(event.Entry)})
 		}
 		return
@@ -162,6 +170,15 @@ func (t *Title) applyEvent(event model.Event) {
 		for track, ranges := range event.Ready {
 			if t.ready.addRanges(track, ranges...); !t.isSynchronized {
 				t.established.addRanges(track, ranges...)
+			}
+		}
+		for track, ranges := range event.Ready {
+			for _, indexes := range ranges {
+				if !track.IsPair() {
+					break
+				} else if t.addPairsLocked(t.ready, track, indexes); !t.isSynchronized {
+					t.addPairsLocked(t.established, track, indexes)
+				}
 			}
 		}
 		for key, fetch := range t.fetches {
@@ -192,6 +209,7 @@ func (t *Title) retireLocked(version segment.TitleVersion) {
 		}
 	}
 	clear(t.ready)
+	t.dropUnsentLocked()
 }
 
 func (t *Title) failFetch(key segment.Key, err error) {

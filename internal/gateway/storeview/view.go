@@ -51,7 +51,7 @@ type Watcher interface {
 type Config struct {
 	Store      Store
 	NewWatcher func(onEvent func(model.Event)) Watcher
-	// CacheBytes bounds the cache of verified objects.
+	// CacheBytes bounds the cache of verified objects. Remuxed segments that await their first request take up to a quarter more.
 	CacheBytes uint64
 	// Peers is nil if every read goes to the store.
 	Peers Peers
@@ -84,7 +84,9 @@ type View struct {
 
 	contact    atomic.Pointer[storeContact]
 	titleCount atomic.Int64
-	resetCount atomic.Uint64
+	// unsentBytes is the weight of all Title.unsent.
+	unsentBytes atomic.Int64
+	resetCount  atomic.Uint64
 	// naming is the latest model.EventSeries.
 	naming atomic.Pointer[model.Event]
 }
@@ -175,7 +177,7 @@ func (v *View) GetSeries() segment.Series { return v.naming.Load().Series }
 func (v *View) CountTitles() int64 { return v.titleCount.Load() }
 
 // CountCacheBytes returns the size of the cache.
-func (v *View) CountCacheBytes() int64 { return int64(v.cache.WeightedSize()) }
+func (v *View) CountCacheBytes() int64 { return int64(v.cache.WeightedSize()) + v.unsentBytes.Load() }
 
 func (v *View) getStripe(version segment.TitleVersion) *stripe {
 	return &v.stripes[(version.TitleHash^uint64(version.Version))%stripeCount]

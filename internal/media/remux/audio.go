@@ -20,7 +20,7 @@ const (
 	usualAudioBitsPerSecond = 128_000
 	// maxAudioShortfall is the longest time at either end of a title that is filled with silence.
 	maxAudioShortfall = 250 * time.Millisecond
-	// maxDiscontinuityCount is the number of gaps and overlaps in a copied segment. More indicate another sample rate.
+	// maxDiscontinuityCount is the number of gaps and overlaps in segment.Duration. More indicate another sample rate.
 	maxDiscontinuityCount = 4
 )
 
@@ -54,8 +54,9 @@ func (p audioPlan) newStream(source *Source, audio *media.Audio) audioframes.Str
 	}
 }
 
-// readFrames returns the frames with the numbers [first, end). It fails with media.ErrNeedsEncode if they would not play.
-func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64) ([]audioframes.Frame, error) {
+// readFrames returns the frames with the numbers [first, end). It fails with
+// media.ErrNeedsEncode if they would not play, or have more than maxGapCount discontinuities.
+func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64, maxGapCount int) ([]audioframes.Frame, error) {
 	stream := p.newStream(source, audio)
 	read, margin := stream.ReadFrames, int64(0)
 	if source.mode == modeVerbatim {
@@ -69,7 +70,7 @@ func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int
 		return frames, err
 	} else if errors.Is(err, container.ErrUnsupported) {
 		return nil, fmt.Errorf("%w: %w", media.ErrNeedsEncode, err)
-	} else if count := audioframes.CountDiscontinuities(frames, audio.FrameStep); count > maxDiscontinuityCount {
+	} else if count := audioframes.CountDiscontinuities(frames, audio.FrameStep); count > maxGapCount {
 		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}
 	return frames, cmp.Or(p.newCodec(audio).checkFrames(frames), err)
@@ -81,15 +82,27 @@ func (p audioPlan) readSegment(
 ) ([]mp4.FullSample, error) {
 	audio := source.Description.ListAudioTracks()[track.Track.ToEncoded().Ordinal()][0]
 	rate, timescale := track.FrameRate, container.Timescale(audio.SampleRate)
-	first, end := track.FindFirstFrame(index), track.FindFirstFrame(index+1)
-	end = max(min(end, rate.FindFrameFrom(titleDuration-timescale.ConvertToDuration(p.Phase))), first+1)
-	frames, err := p.readFrames(source, audio, first, end)
+	first, titleEnd := track.FindFirstFrame(index), rate.FindFrameFrom(titleDuration-timescale.ConvertToDuration(p.Phase))
+	end := titleEnd
+	if int(index)+1 != len(track.Starts) {
+		end = min(end, track.FindFirstFrame(index+1))
+	}
+	end = max(end, first+1)
+	readEnd, maxGapCount := end, maxDiscontinuityCount
+	if gridCount := rate.FirstFrame(1); track.Starts != nil {
+		// Fewer frames than those of a segment on the grid could hide jitter, or another sample rate.
+		readEnd = max(end, min(first+gridCount, titleEnd))
+		maxGapCount = int(maxDiscontinuityCount * max(end-first, gridCount) / gridCount)
+	}
+	frames, err := p.readFrames(source, audio, first, readEnd, maxGapCount)
 	if err != nil {
 		return nil, err
 	}
 	samples := make([]mp4.FullSample, end-first)
 	for _, frame := range frames {
-		samples[frame.GetNumber(audio.FrameStep)-first].Data = frame.Data
+		if number := frame.GetNumber(audio.FrameStep); number < end {
+			samples[number-first].Data = frame.Data
+		}
 	}
 	for offset := range samples {
 		sample := &samples[offset]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,8 @@ type Limits struct {
 	AudioBitsPerSecond int
 	// KeepsGrid means that stored renditions lack the keyframes of an original.
 	KeepsGrid bool
+	// KeepsAudioGrid means that a stored manifest of the version has no segment.Original.PairedAudio.
+	KeepsAudioGrid bool
 	// NeedsReplacements excludes the tracks of which no encode can replace a segment: see media.ErrUnreplaceable.
 	NeedsReplacements bool
 }
@@ -93,7 +96,30 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 			manifest.Tracks[offset] = track
 		}
 	}
+	if !limits.KeepsAudioGrid {
+		pairAudio(manifest)
+	}
 	return plan, nil
+}
+
+// pairAudio cuts the copied audio of an original at the times of its video, if that includes the default track.
+// It leaves the audio of longer GOPs on the grid, because a seek would wait for minutes of it.
+func pairAudio(manifest *segment.Manifest) {
+	tracks := manifest.Original.Tracks
+	paired := slices.IndexFunc(tracks, func(track segment.TrackInfo) bool {
+		return track.IsDefault && track.Track.Kind() == segment.KindAudio && track.Track.ToEncoded().Ordinal() <= segment.MaxPairedOrdinal
+	})
+	if paired < 0 || hasLongSegments(manifest.GetTimeline(&tracks[0])) {
+		return
+	}
+	manifest.Original.PairedAudio = tracks[paired].Track
+	for offset := range tracks {
+		tracks[offset].Starts = tracks[0].Starts
+	}
+}
+
+func hasLongSegments(timeline segment.Timeline) bool {
+	return timeline.FindLongestDuration() > convertFromVideoTicks(maxAlignedTicks)+maxVideoShortfall
 }
 
 // AdoptAddedTracks gives p, the plan of manifest, those parts of a later plan that no track of manifest depends on.
@@ -131,8 +157,7 @@ func recordRefusal(original *segment.Original, track segment.Track, cause error)
 func planSwitching(original *segment.Original, timeline segment.Timeline, video *media.Video, keepsGrid bool) {
 	// Firefox applies the rotation of the first init segment to all, and a longer aligned segment would wait for too many encodes.
 	original.IsRotated = video.IsFlippedHorizontally || video.IsFlippedVertically
-	original.IsStandalone = original.IsRotated ||
-		timeline.FindLongestDuration() > convertFromVideoTicks(maxAlignedTicks)+maxVideoShortfall
+	original.IsStandalone = original.IsRotated || hasLongSegments(timeline)
 	original.HasAlignedRenditions = !original.IsStandalone && !keepsGrid && needsAlignment(timeline, video.FrameRate)
 }
 

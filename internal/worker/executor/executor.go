@@ -35,6 +35,12 @@ type Store interface {
 	MayBeRestoredSince(epoch uint64) bool
 }
 
+// Sealer is the part of keyring.Keyring that the executor uses.
+type Sealer interface {
+	storeclient.Sealer
+	SealWithDigest(key segment.Key, digest segment.Digest, plaintext []byte) ([]byte, error)
+}
+
 // Config holds the executor's collaborators.
 type Config struct {
 	Catalog source.Catalog
@@ -43,7 +49,7 @@ type Config struct {
 	Profile string
 	Store   Store
 	// Sealer is required only for encrypted titles.
-	Sealer storeclient.Sealer
+	Sealer Sealer
 	// StoresOnlyDigests publishes the digest of each copied segment instead of its bytes, which saves over 99% of
 	// the writes. It is off by default because those segments then need the source and a worker. Turn it on if the
 	// source is durable: see journal/originals.md.
@@ -104,7 +110,7 @@ type Task struct {
 	usedProbe *atomic.Pointer[usedProbe]
 	// waitForComparison, if set, is the result of provenance.File.StartComparison.
 	waitForComparison func() error
-	// isRebuild means that the store has a digest record of the one segment.
+	// isRebuild means that the store has the digest of the one segment.
 	isRebuild bool
 	// prefersFewRequests sends each index page of a probe once, to a store node that writes its copies.
 	prefersFewRequests bool

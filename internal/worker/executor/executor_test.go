@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -118,19 +119,6 @@ func (destroyedStore) Get(context.Context, segment.Key) (storeclient.Object, err
 	return storeclient.Object{}, model.ErrDestroyed
 }
 
-// recordStore holds the same object at every key of a media track.
-type recordStore struct {
-	baseStore
-	data []byte
-}
-
-func (s recordStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
-	if key.Track.Kind() == segment.KindMetadata {
-		return storeclient.Object{}, model.ErrNotFound
-	}
-	return storeclient.Object{Data: s.data}, nil
-}
-
 func TestOnlySlowReadsBlockATask(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var states []bool
@@ -158,7 +146,7 @@ func TestRemuxesAreBoundedByTheMemoryLimit(t *testing.T) {
 	var calls sync.WaitGroup
 	for index := range uint32(20) {
 		request := &workerpb.RemuxRequest{
-			Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), Index: index, ShouldPublish: true,
+			Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), Index: index,
 		}
 		calls.Go(func() { _, _ = executor.Remux(ctx, request, nil) })
 	}
@@ -178,14 +166,22 @@ func (r *countingRemuxer) Remux(ctx context.Context, job encoder.Job) ([]byte, e
 	return data, err
 }
 
+// rebuildOriginal returns the first segment of the original of testTitle, for a store that holds the digest of stored.
+func rebuildOriginal(t *testing.T, executor *Executor, stored string) (string, error) {
+	digest := segment.ComputeDigest([]byte(stored))
+	response, err := executor.Remux(t.Context(), &workerpb.RemuxRequest{
+		Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), StoredDigests: [][]byte{digest[:]},
+	}, nil)
+	return string(slices.Concat(response.GetSegments()...)), err
+}
+
 func TestRebuildFromADamagedCopyIsAFailureOfTheWorker(t *testing.T) {
 	executor := New(Config{
 		Catalog: fake.Catalog{HasOriginals: true}, Profile: testProfile, Encoder: fake.Encoder{},
-		Store: recordStore{data: segment.EncodeDigestRecord(segment.ComputeDigest([]byte("stored")))},
+		Store: unprobedStore{&blockingStore{}},
 	})
 	defer executor.Close()
-	_, err := executor.Remux(t.Context(),
-		&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)}, nil)
+	_, err := rebuildOriginal(t, executor, "stored")
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
 }
 

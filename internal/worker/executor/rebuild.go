@@ -11,13 +11,27 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// rebuildSegment returns the copied segment of job that has a digest record. That record does not
-// name the manifest under which it was stored, so each one is tried, after job.Manifest.
-func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Job) ([]byte, error) {
-	// Without the record, any result is returned. The gateway compares the digest too.
-	object, _ := e.config.Store.Get(ctx, task.Title.Key(task.Track, task.Segments.Start))
-	digest, isRecord := segment.DecodeDigestRecord(object.Data)
-	isStored := func(rebuilt []byte) bool { return !isRecord || segment.ComputeDigest(rebuilt) == digest }
+// rebuildCopies returns the segment of job in each of tracks, whose stored digests are given.
+func (e *Executor) rebuildCopies(
+	ctx context.Context, task Task, job encoder.Job, tracks []segment.Track, digests [][]byte,
+) (copies []segment.Copy, err error) {
+	job.Scans = nil
+	for offset, track := range tracks {
+		var copied segment.Copy
+		copy(copied.Digest[:], digests[offset])
+		task.Track, job.Track = track, track
+		if copied.Data, err = e.rebuildSegment(ctx, task, job, copied.Digest); err != nil {
+			return nil, err
+		}
+		copies = append(copies, copied)
+	}
+	return copies, nil
+}
+
+// rebuildSegment returns the copied segment of job that has digest. The store does not
+// name the manifest under which it was committed, so each one is tried, after job.Manifest.
+func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Job, digest segment.Digest) ([]byte, error) {
+	isStored := func(rebuilt []byte) bool { return segment.ComputeDigest(rebuilt) == digest }
 	rebuilt, err := e.rebuildFromManifest(ctx, job, isStored)
 	for index, tried := segment.IndexedManifestIndex, job.Manifest.Index; rebuilt == nil && err == nil && index >= 0; index-- {
 		manifest, loadErr := e.loadManifestAt(ctx, task.Title.Key(segment.TrackManifest, uint32(index)), task.file.IsEncrypted())
@@ -28,7 +42,7 @@ func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Jo
 			err = loadErr
 		}
 	}
-	if isRecord && errors.Is(err, segment.ErrSuperseded) { // An index page is lost.
+	if errors.Is(err, segment.ErrSuperseded) { // An index page is lost.
 		rebuilt, err = e.rebuildFromNewProbe(ctx, job, isStored)
 	}
 	if rebuilt != nil || err != nil {

@@ -4,62 +4,67 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// Remux builds a segment of a copied track, and publishes it if request says so. It takes no slot
-// and bypasses the publish queue, so it never waits for an encode.
+// maxPairBytes is within the store's limit on an object.
+const maxPairBytes = 31 << 20
+
+// Remux builds a segment of a copied track or a pair, and publishes it unless request has its digests. It
+// takes no slot and bypasses the publish queue, so it never waits for an encode.
 func (e *Executor) Remux(
 	ctx context.Context, request *workerpb.RemuxRequest, requestScan ScanRequester,
 ) (*workerpb.RemuxResponse, error) {
-	ctx, cancel := context.WithCancel(ctx) // It ends the demand for scans.
+	ctx, cancel := context.WithCancel(source.PreferFewRequests(ctx)) // cancel ends the demand for scans.
 	defer cancel()
-	index, response := request.GetIndex(), &workerpb.RemuxResponse{}
+	title, response := request.GetTitle().Decode(), &workerpb.RemuxResponse{}
+	key := title.Key(segment.Track(request.GetTrack()), request.GetIndex())
+	tracks, storedDigests := key.Track.ListMembers(), request.GetStoredDigests()
 	task := Task{
-		Title: request.GetTitle().Decode(), Track: segment.Track(request.GetTrack()),
-		Segments: segment.Range{Start: index, End: index + 1}, isRebuild: !request.GetShouldPublish(), RequestScan: requestScan,
+		Title: title, Track: tracks[0], Segments: segment.Range{Start: key.Index, End: key.Index + 1},
+		isRebuild: len(storedDigests) > 0, RequestScan: requestScan,
 	}
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
-		return nil, fmt.Errorf("segment %d of track %s is not copied", index, task.Track)
+		return nil, fmt.Errorf("segment %d of track %s is not copied", key.Index, key.Track)
+	} else if task.isRebuild && len(storedDigests) != len(tracks) {
+		return nil, fmt.Errorf("the request for track %s has %d digests, expected %d", key.Track, len(storedDigests), len(tracks))
 	}
 	err := e.useSource(ctx, task, func(ctx context.Context, task Task, name string) error {
 		job, err := e.buildJob(ctx, task, name)
 		if err != nil {
 			return err
-		}
-		if awaited := request.GetAwaitedScan(); awaited != nil {
+		} else if awaited := request.GetAwaitedScan(); awaited != nil {
 			return e.newScanControl(ctx, task, job.Manifest).pollScan(ctx, awaited)
+		} else if key.Track.IsPair() && job.Manifest.FindStoredTrack(task.Track) != key.Track {
+			return fmt.Errorf("title %s has no track %s", title.ID, key.Track)
 		}
 		e.remuxCount.Add(1)
 		defer e.remuxCount.Add(-1)
 		weight := e.computeRemuxWeight(job)
-		if err := e.remuxBudget.Acquire(ctx, task.Title.ID, weight); err != nil {
+		if err := e.remuxBudget.Acquire(ctx, title.ID, weight); err != nil {
 			return err
 		}
-		defer e.remuxBudget.Release(task.Title.ID, weight)
-		if response.Data, err = e.buildCopiedSegment(ctx, task, job); err != nil {
+		defer e.remuxBudget.Release(title.ID, weight)
+		var copies []segment.Copy
+		if task.isRebuild {
+			copies, err = e.rebuildCopies(ctx, task, job, tracks, storedDigests)
+		} else if copies, err = e.buildCopies(ctx, job, tracks); err == nil {
+			err = e.commitCopies(ctx, task, key, copies, response)
+		}
+		if err != nil {
 			return err
 		}
-		if stored := response.Data; request.GetShouldPublish() {
-			if e.config.StoresOnlyDigests {
-				stored = segment.EncodeDigestRecord(segment.ComputeDigest(stored))
-			}
-			winner, isWinner, err := e.commitObject(ctx, task, task.Title.Key(task.Track, index), stored)
-			if err != nil {
-				return err
-			}
-			response.IsCommitted, response.Epoch = isWinner, uint32(winner.Epochs.First)
-		}
-		if response.IsSealed = job.File.IsEncrypted(); response.IsSealed {
-			defer bufferpool.Put(response.Data) // The publish has sealed its own copy.
-			response.Data, err = e.config.Sealer.Seal(task.Title.Key(task.Track, index), response.Data)
-		}
-		return err
+		return e.addCopies(job, tracks, copies, response)
 	})
 	if pending, isPending := errors.AsType[*pendingScanError](err); isPending {
 		return &workerpb.RemuxResponse{PendingScan: &workerpb.Scan{Kind: uint32(pending.Kind), UntilNs: int64(pending.Until)}}, nil
@@ -67,12 +72,69 @@ func (e *Executor) Remux(
 	return response, err
 }
 
-func (e *Executor) buildCopiedSegment(ctx context.Context, task Task, job encoder.Job) ([]byte, error) {
-	if task.isRebuild {
-		job.Scans = nil
-		return e.rebuildSegment(ctx, task, job)
+// buildCopies returns the segment of job in each of tracks. It returns none for a pair
+// that must be split, because one of its segments would otherwise wait for the other, or fail with it.
+func (e *Executor) buildCopies(ctx context.Context, job encoder.Job, tracks []segment.Track) (copies []segment.Copy, _ error) {
+	byteCount := 0
+	for _, job.Track = range tracks {
+		data, err := e.config.Encoder.Remux(ctx, job)
+		byteCount += len(data)
+		isUncopyable := errors.Is(err, media.ErrNeedsEncode) || !errors.Is(err, segment.ErrSuperseded) &&
+			slices.Contains([]problem.Code{problem.SourceDamaged, problem.UnsupportedMedia}, problem.GetCode(err))
+		if len(tracks) > 1 && (isUncopyable || byteCount > maxPairBytes) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		copies = append(copies, segment.Copy{Data: data, Digest: segment.ComputeDigest(data)})
 	}
-	return e.config.Encoder.Remux(ctx, job)
+	return copies, nil
+}
+
+// commitCopies makes key ready, and describes the commit in response.
+func (e *Executor) commitCopies(
+	ctx context.Context, task Task, key segment.Key, copies []segment.Copy, response *workerpb.RemuxResponse,
+) error {
+	var stored []byte
+	switch {
+	case len(copies) == 0:
+		stored = segment.EncodeDigestRecord()
+		if err := e.publishObject(ctx, task, key.Track.ToSplit(), key.Index, stored); err != nil {
+			return err
+		}
+	case e.config.StoresOnlyDigests:
+		digests := make([]segment.Digest, len(copies))
+		for offset, copied := range copies {
+			digests[offset] = copied.Digest
+		}
+		stored = segment.EncodeDigestRecord(digests...)
+	default:
+		if stored = segment.EncodeCopies(copies); task.file.IsEncrypted() {
+			defer bufferpool.Put(stored) // The publish retains only the copy that it seals.
+		}
+	}
+	startedAt := time.Now()
+	winner, isWinner, err := e.commitObject(ctx, task, key, stored)
+	response.CommitTimeUs = time.Since(startedAt).Microseconds()
+	response.IsCommitted, response.Epoch = isWinner, uint32(winner.Epochs.First)
+	return err
+}
+
+// addCopies passes the memory of copies, which are the segments of job in tracks, on to response.
+func (e *Executor) addCopies(job encoder.Job, tracks []segment.Track, copies []segment.Copy, response *workerpb.RemuxResponse) error {
+	response.IsSealed = job.File.IsEncrypted()
+	for offset, copied := range copies {
+		if response.IsSealed {
+			sealed, err := e.config.Sealer.SealWithDigest(job.Title.Key(tracks[offset], job.Segments.Start), copied.Digest, copied.Data)
+			if err != nil {
+				return err
+			}
+			bufferpool.Put(copied.Data)
+			copied.Data = sealed
+		}
+		response.Segments, response.Digests = append(response.Segments, copied.Data), append(response.Digests, copied.Digest[:])
+	}
+	return nil
 }
 
 // Probe makes the manifest of title ready without a claim. It leaves a title with an unreadable chunk to the claims.

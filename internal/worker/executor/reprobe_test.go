@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/api/schedulerpb"
-	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/knownbug"
@@ -139,19 +137,13 @@ func TestRebuildUsesTheManifestUnderWhichItsDigestWasStored(t *testing.T) {
 		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store, Encoder: pageRebuilder{},
 	})
 	defer executor.Close()
-	rebuildSegment := func(stored string) (string, error) {
-		store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), segment.EncodeDigestRecord(segment.ComputeDigest([]byte(stored))))
-		response, err := executor.Remux(t.Context(),
-			&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)}, nil)
-		return string(response.GetData()), err
-	}
 	for _, expectedCode := range []problem.Code{problem.SourceUnavailable, problem.VersionGone} {
 		for _, stored := range []string{"page of manifest 0", "page of manifest 2", "page of manifest 3"} {
-			rebuilt, err := rebuildSegment(stored)
+			rebuilt, err := rebuildOriginal(t, executor, stored)
 			require.NoError(t, err)
 			require.Equal(t, stored, rebuilt)
 		}
-		_, err := rebuildSegment("other bytes")
+		_, err := rebuildOriginal(t, executor, "other bytes")
 		require.Equal(t, expectedCode, problem.GetCode(err))
 		require.Equal(t, expectedCode == problem.VersionGone, store.getText(t, segment.TrackSuperseded) != "")
 		store.objects.Store(testTitle.Key(segment.TrackSuperseded, 0), []byte("cause"))
@@ -189,8 +181,6 @@ func TestRebuildUsesANewProbeIfAnIndexPageIsLost(t *testing.T) {
 	manifest.Original.Tracks, manifest.PagesHash = []segment.TrackInfo{{Track: segment.TrackOriginal}}, 1
 	store.storeManifest(t, manifest, 0, 3)
 	store.objects.Delete(manifest.GetIndexPageKey(testTitle.TitleVersion, 0))
-	record := segment.EncodeDigestRecord(segment.ComputeDigest([]byte("new page")))
-	store.objects.Store(testTitle.Key(segment.TrackOriginal, 0), record)
 	executor := New(Config{
 		Catalog: struct{ source.Catalog }{fake.Catalog{}}, Profile: testProfile, Store: store,
 		Encoder: pageRebuilder{editedProber{pageEncoder{page: "new page"}, func(probe *encoder.Probe) error {
@@ -199,10 +189,9 @@ func TestRebuildUsesANewProbeIfAnIndexPageIsLost(t *testing.T) {
 		}}},
 	})
 	defer executor.Close()
-	response, err := executor.Remux(t.Context(),
-		&workerpb.RemuxRequest{Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal)}, nil)
+	rebuilt, err := rebuildOriginal(t, executor, "new page")
 	require.NoError(t, err)
-	require.Equal(t, "new page", string(response.GetData()))
+	require.Equal(t, "new page", rebuilt)
 	require.Empty(t, store.getText(t, segment.TrackSuperseded))
 }
 

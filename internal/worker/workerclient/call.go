@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -248,7 +249,7 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 		return nil, err
 	}
 	defer member.callPermits.Release(c.key.Title, 1)
-	response, err := workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest())
+	response, err := workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest(), grpc.ForceCodecV2(workerpb.Codec))
 	if err == nil {
 		c.pool.silentCheckCount.Store(0)
 	}

@@ -30,7 +30,7 @@ const (
 
 // Unsealer opens the responses for encrypted titles, as keyring.Keyring does.
 type Unsealer interface {
-	OpenInPlace(key segment.Key, ciphertext []byte) ([]byte, error)
+	OpenWithDigest(key segment.Key, digest segment.Digest, ciphertext []byte) ([]byte, error)
 }
 
 // Pool holds a connection to each worker. It is safe for concurrent use.

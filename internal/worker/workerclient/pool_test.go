@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
+	"github.com/dimora/playhead/internal/credential/keyring"
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/rpc"
@@ -56,11 +58,18 @@ func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxReque
 			}
 			return &workerpb.RemuxResponse{PendingScan: &workerpb.Scan{UntilNs: 1}}, nil
 		case declined:
-			return &workerpb.RemuxResponse{IsDeclined: request.GetMayDecline(), Data: []byte{byte(index)}}, nil
+			response := buildResponse([]byte{byte(index)})
+			response.IsDeclined = request.GetMayDecline()
+			return response, nil
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(w.codes[index])}}, nil
 	}
-	return &workerpb.RemuxResponse{Data: []byte("segment")}, nil
+	return buildResponse([]byte("segment")), nil
+}
+
+func buildResponse(data []byte) *workerpb.RemuxResponse {
+	digest := segment.ComputeDigest(data)
+	return &workerpb.RemuxResponse{Segments: [][]byte{data}, Digests: [][]byte{digest[:]}}
 }
 
 func startPool(t *testing.T, workerCount int, codes ...problem.Code) *Pool {
@@ -85,41 +94,41 @@ func startPool(t *testing.T, workerCount int, codes ...problem.Code) *Pool {
 }
 
 func TestTransientFailureMovesToAnotherWorker(t *testing.T) {
-	built, _, err := startPool(t, 3, problem.SourceUnavailable, problem.Internal).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	built, err := startPool(t, 3, problem.SourceUnavailable, problem.Internal).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
-	require.Equal(t, segment.ComputeDigest([]byte("segment")), built.Digest)
+	require.Equal(t, segment.ComputeDigest([]byte("segment")), built.Segments[0].Digest)
 }
 
 func TestPermanentFailureOfOneWorkerMovesToAnother(t *testing.T) {
 	for _, code := range []problem.Code{problem.VersionGone, problem.SourceDamaged, problem.WrongKey, problem.UnsupportedMedia} {
-		_, _, err := startPool(t, 2, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		_, err := startPool(t, 2, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.NoError(t, err, code)
 	}
 }
 
 func TestAtMostTwoWorkersDeclineAndNeverTheLast(t *testing.T) {
 	for workerCount, expectedCall := range map[int]byte{1: 0, 2: 1, 5: 2} {
-		built, _, err := startPool(t, workerCount, declined, declined, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		built, err := startPool(t, workerCount, declined, declined, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.NoError(t, err)
-		require.Equal(t, []byte{expectedCall}, built.Data)
+		require.Equal(t, []byte{expectedCall}, built.Segments[0].Data)
 	}
 }
 
 func TestDeclinesAreBoundedWhileAllWorkersAreBusy(t *testing.T) {
 	pool, lastCall := startPool(t, 3, slices.Repeat([]problem.Code{declined}, 255)...), byte(0)
 	for range 80 {
-		built, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		built, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.NoError(t, err)
-		lastCall = built.Data[0]
+		lastCall = built.Segments[0].Data[0]
 	}
 	require.InDelta(t, 80*(1+maxDeclinesPerCall), lastCall, 3)
 }
 
 func TestWorkerThatDeclinedIsAskedAgainIfTheOthersFail(t *testing.T) {
 	for _, code := range []problem.Code{problem.WrongKey, noAnswer} {
-		built, _, err := startPool(t, 2, declined, code, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		built, err := startPool(t, 2, declined, code, declined).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.NoError(t, err)
-		require.Equal(t, []byte{2}, built.Data)
+		require.Equal(t, []byte{2}, built.Segments[0].Data)
 	}
 }
 
@@ -127,19 +136,19 @@ func TestRetryAvoidsTheWorkersThatFailed(t *testing.T) {
 	const workerCount = 2 * maxFailureCount
 	pool := startPool(t, workerCount, slices.Repeat([]problem.Code{problem.VersionGone}, workerCount)...)
 	for range 2 {
-		_, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		_, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.Equal(t, problem.VersionGone, problem.GetCode(err))
 	}
 	for address, member := range pool.workers {
 		require.NotNil(t, member.latestCall.Load(), "worker %s got no request", address)
 	}
-	_, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	_, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }
 
 func TestFailureOfEveryWorkerKeepsItsCode(t *testing.T) {
 	for _, code := range []problem.Code{problem.SourceUnavailable, problem.SourceDamaged} {
-		_, _, err := startPool(t, 2, code, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		_, err := startPool(t, 2, code, code).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.Equal(t, code, problem.GetCode(err))
 	}
 }
@@ -155,7 +164,7 @@ func TestRequestsLeaveOnlyAWorkerThatIsSlowerThanItsAlternative(t *testing.T) {
 }
 
 func TestARequestPassesTwoSilentWorkers(t *testing.T) {
-	_, _, err := startPool(t, 3, noAnswer, noAnswer).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	_, err := startPool(t, 3, noAnswer, noAnswer).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }
 
@@ -169,7 +178,7 @@ func TestACallLeavesAWorkerThatIsNoLongerHealthy(t *testing.T) {
 	pool.remuxHedging.TakeCredit(hedge.MaxCredit)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
-	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
+	_, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }
 
@@ -177,12 +186,12 @@ func TestStalledTitleLeavesCallsToOtherTitles(t *testing.T) {
 	pool := startPool(t, 1)
 	stalled := schedulerpb.EncodeTitleRef(segment.NewTitleRef(stalledTitleID, "revision", "profile", 0))
 	for index := range uint32(2 * maxCallsPerWorker) {
-		go func() { _, _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{Title: stalled, Index: index}, 0) }()
+		go func() { _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{Title: stalled, Index: index}, 0) }()
 	}
 	time.Sleep(300 * time.Millisecond)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	_, _, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
+	_, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
 }
 
@@ -200,15 +209,15 @@ func TestRequestsAvoidAStalledWorkerUntilItAnswers(t *testing.T) {
 
 func TestFailureOfTheFirstWorkerCancelsNoHedge(t *testing.T) {
 	request := &workerpb.RemuxRequest{Title: &schedulerpb.TitleRef{Id: slowTitleID}}
-	_, _, err := startPool(t, 2, problem.SourceUnavailable).Remux(t.Context(), request, 0)
+	_, err := startPool(t, 2, problem.SourceUnavailable).Remux(t.Context(), request, 0)
 	require.NoError(t, err)
 }
 
 func TestAWaitForAScanIsNeitherHedgedNorCountedAsLatency(t *testing.T) {
 	pool, startTime := startPool(t, 3, scanning, scanning, scanning), time.Now()
-	built, _, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	built, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
-	require.Equal(t, "segment", string(built.Data))
+	require.Equal(t, "segment", string(built.Segments[0].Data))
 	require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "a hedge would have got the segment")
 	for _, member := range pool.workers {
 		require.Less(t, pool.estimateLatency(member), 50*time.Millisecond)
@@ -219,7 +228,29 @@ func TestOnlyDamageThatEveryWorkerFindsIsReported(t *testing.T) {
 	for workerCount, expectedCount := range map[int]int{2: 1, 3: 0} {
 		pool, reportCount := startPool(t, workerCount, problem.SourceDamaged, problem.SourceDamaged), 0
 		pool.OnDamage = func(context.Context, segment.TitleRef, error) { reportCount++ }
-		_, _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+		_, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 		require.Equal(t, expectedCount, reportCount)
+	}
+}
+
+func TestSegmentThatDiffersFromItsDigestIsRefused(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), "segment.keys"), segment.Key{Track: segment.TrackOriginal}
+	require.NoError(t, keyring.Create(path))
+	keys, err := keyring.Load(path)
+	require.NoError(t, err)
+	for _, isSealed := range []bool{false, true} {
+		for _, isIntact := range []bool{false, true} {
+			response := buildResponse([]byte("segment"))
+			if response.IsSealed = isSealed; isSealed {
+				response.Segments[0], _ = keys.SealWithDigest(key, segment.Digest(response.GetDigests()[0]), response.GetSegments()[0])
+			}
+			if !isIntact {
+				response.Digests[0][0]++
+			}
+			built, err := NewPool(rpc.Transport{}, keys, nil).openResponse(key, response)
+			if require.Equal(t, isIntact, err == nil, "isSealed: %v, error: %v", isSealed, err); isIntact {
+				require.Equal(t, "segment", string(built[0].Data))
+			}
+		}
 	}
 }

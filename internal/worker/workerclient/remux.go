@@ -2,6 +2,7 @@ package workerclient
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -22,37 +23,61 @@ const (
 	probeTimeout       = 8 * time.Second
 )
 
-// Remux returns the segment of request, which starts at position, and whether this call made it ready.
+// Result is the response of a worker.
+type Result struct {
+	// Segments are verified against their digests, and the caller owns their memory. A split pair has none.
+	Segments []storeclient.Object
+	// IsCommitted means that this call has made them ready.
+	IsCommitted bool
+	CommitTime  time.Duration
+}
+
+// Remux returns the segments of request, which start at position.
 // It tries other workers while they are slow or unreachable, until ctx is done.
 // It fails with media.ErrNeedsEncode if the segment cannot be copied.
-func (p *Pool) Remux(
-	ctx context.Context, request *workerpb.RemuxRequest, position time.Duration,
-) (built storeclient.Object, isCommitted bool, err error) {
+func (p *Pool) Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (result Result, err error) {
 	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
 	routingHash := uint64(key.Title.Version) + uint64(position/routingPeriod)
 	for err == nil {
 		var response *workerpb.RemuxResponse
 		if response, err = p.sendHedged(ctx, request, key, routingHash); response.GetNeedsEncode() {
-			return built, false, media.ErrNeedsEncode
+			return result, media.ErrNeedsEncode
 		} else if response != nil {
-			built, err = p.openResponse(key, response)
-			return built, response.GetIsCommitted(), err
+			result.IsCommitted, result.CommitTime = response.GetIsCommitted(), time.Duration(response.GetCommitTimeUs())*time.Microsecond
+			result.Segments, err = p.openResponse(key, response)
+			return result, err
 		} else if err == nil {
 			err = wait.Sleep(ctx, workerPollInterval)
 		}
 	}
-	return built, false, err
+	return result, err
 }
 
-func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (built storeclient.Object, err error) {
-	if built.Data, built.IsSealed = response.GetData(), response.GetIsSealed(); built.IsSealed && p.unsealer == nil {
-		err = problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", key)
-	} else if built.IsSealed {
-		built.Data, err = p.unsealer.OpenInPlace(key, built.Data)
+func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (built []storeclient.Object, err error) {
+	tracks, epoch := key.Track.ListMembers(), segment.Epoch(response.GetEpoch())
+	if count := len(response.GetSegments()); count == 0 && key.Track.IsPair() {
+		return nil, nil
+	} else if count != len(tracks) || count != len(response.GetDigests()) {
+		return nil, fmt.Errorf("the response for %s has %d segments and %d digests, expected %d",
+			key, count, len(response.GetDigests()), len(tracks))
 	}
-	epoch := segment.Epoch(response.GetEpoch())
-	built.Digest, built.Epochs = segment.ComputeDigest(built.Data), segment.EpochRange{First: epoch, Last: epoch}
-	return built, err
+	for offset, data := range response.GetSegments() {
+		object := storeclient.Object{Data: data, IsSealed: response.GetIsSealed(), Epochs: segment.EpochRange{First: epoch, Last: epoch}}
+		copy(object.Digest[:], response.GetDigests()[offset])
+		switch key.Track = tracks[offset]; {
+		case object.IsSealed && p.unsealer == nil:
+			err = problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", key)
+		case object.IsSealed:
+			object.Data, err = p.unsealer.OpenWithDigest(key, object.Digest, data)
+		case segment.ComputeDigest(data) != object.Digest:
+			err = problem.Errorf(problem.Busy, "%s differs from the digest that its worker has computed", key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		built = append(built, object)
+	}
+	return built, nil
 }
 
 // StartProbe asks a worker to probe title at once, unless such a call is in progress. The caller also demands the probe.

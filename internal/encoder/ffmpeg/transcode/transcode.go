@@ -70,7 +70,7 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 	// A duration that ends with a whole segment can have been cut within the last frame.
 	case index >= timeline.CountSegments() && (timeline.Starts != nil || timeline.End != segment.GetStart(index)):
 		return max(nearest, j.computeFirstFrame(index-1)+1)
-	case timeline.Starts != nil:
+	case timeline.Starts != nil && j.Track.Kind() == segment.KindVideo:
 		return nearest
 	default:
 		return j.getTrackInfo().FindFirstFrame(index)
