@@ -45,6 +45,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |
 | [originals](originals.md) | Originals |
+| [paired-segments](paired-segments.md) | One call and one commit for a GOP and its audio |
 | [s3-client](s3-client.md) | Retry budget, polls, changed ETags and instance roles |
 | [originals-benchmark](originals-benchmark.md) | The benchmark of originals |
 | [packet-index](packet-index.md) | A packet index for MPEG-TS, M2TS, MPEG-PS and MXF |
