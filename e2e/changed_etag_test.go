@@ -40,7 +40,7 @@ func TestOnlyAnIndexedTitlePlaysAfterItsChunksGetOtherETags(t *testing.T) {
 	t.Cleanup(server.Close)
 	s3test.SetEnvironment(t, server.URL)
 
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(identityFile, []byte(identity.String()), 0o600))
 	store, err := objectstore.OpenExisting(directory)

@@ -59,7 +59,8 @@ func (p *titleProbe) carriesOnlyStereo(ctx context.Context, audio *media.Audio) 
 	for _, options := range rangeOptions {
 		command := process.Command{Source: p.source, Arguments: slices.Concat(
 			options, description.ListLateStreamArguments(&audio.Stream), sourceproxy.ListInputArguments(), []string{
-				"-map", "0:" + description.FormatSelector(&audio.Stream), "-ac", strconv.Itoa(audio.ChannelCount), "-f", "s16le", "pipe:1",
+				"-map", "0:" + description.FormatSelector(&audio.Stream),
+				"-ac", strconv.Itoa(audio.ChannelCount), "-f", "s16le", "pipe:1",
 			})}
 		err := p.runner.Run(ctx, command, func(output io.Reader) error {
 			peak, err := measureStereoPeak(output, audio.ChannelCount)

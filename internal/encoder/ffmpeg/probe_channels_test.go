@@ -26,7 +26,8 @@ func TestOnlyUnusedSurroundChannelsCostNoLevel(t *testing.T) {
 			t.Run(test.extension, func(t *testing.T) {
 				t.Parallel()
 				channels := programme + "|" + programme + strings.Repeat("|"+otherChannel, test.channelCount-2)
-				data := generateFile(t, test.extension, "-f lavfi -i aevalsrc=%s:c=%s:s=48000:d=8 -c:a %s", channels, test.layout, test.codec)
+				data := generateFile(t, test.extension,
+					"-f lavfi -i aevalsrc=%s:c=%s:s=48000:d=8 -c:a %s", channels, test.layout, test.codec)
 				if test.isLarge {
 					data = padTransportStream(data, 0x100, 80<<20)
 				}
