@@ -59,10 +59,10 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 type WaitReclaimedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also erase the shards of all uploads that have not committed, however small.
-	ErasesUncommittedShards bool `protobuf:"varint,1,opt,name=erases_uncommitted_shards,json=erasesUncommittedShards,proto3" json:"erases_uncommitted_shards,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Also erase the values of purged titles from the Raft log and the index.
+	ErasesValues  bool `protobuf:"varint,2,opt,name=erases_values,json=erasesValues,proto3" json:"erases_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitReclaimedRequest) Reset() {
@@ -95,9 +95,9 @@ func (*WaitReclaimedRequest) Descriptor() ([]byte, []int) {
 	return file_storepb_admin_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *WaitReclaimedRequest) GetErasesUncommittedShards() bool {
+func (x *WaitReclaimedRequest) GetErasesValues() bool {
 	if x != nil {
-		return x.ErasesUncommittedShards
+		return x.ErasesValues
 	}
 	return false
 }
@@ -105,9 +105,11 @@ func (x *WaitReclaimedRequest) GetErasesUncommittedShards() bool {
 type WaitReclaimedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NodeState.shard_bytes, measured after the reclamation.
-	ShardBytes    int64 `protobuf:"varint,1,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardBytes int64 `protobuf:"varint,1,opt,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty"`
+	// The sum of TitleUsage.settled_node_bytes over all titles.
+	SettledNodeBytes []int64 `protobuf:"varint,2,rep,packed,name=settled_node_bytes,json=settledNodeBytes,proto3" json:"settled_node_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WaitReclaimedResponse) Reset() {
@@ -145,6 +147,13 @@ func (x *WaitReclaimedResponse) GetShardBytes() int64 {
 		return x.ShardBytes
 	}
 	return 0
+}
+
+func (x *WaitReclaimedResponse) GetSettledNodeBytes() []int64 {
+	if x != nil {
+		return x.SettledNodeBytes
+	}
+	return nil
 }
 
 type AddMemberRequest struct {
@@ -407,9 +416,12 @@ type TitleSelector struct {
 	// Unless empty, the one title version to select.
 	Title []byte `protobuf:"bytes,6,opt,name=title,proto3" json:"title,omitempty"`
 	// A node that serves reads answers from its index, without a read barrier.
-	AcceptsStale  bool `protobuf:"varint,7,opt,name=accepts_stale,json=acceptsStale,proto3" json:"accepts_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsStale bool `protobuf:"varint,7,opt,name=accepts_stale,json=acceptsStale,proto3" json:"accepts_stale,omitempty"`
+	// With min_unwatched_us and no IDs, titles come in the order of their watch times. With this, ListTitles starts with
+	// the versions that are superseded, or whose title was watched in another version over min_unwatched_us later.
+	ListsReplacedFirst bool `protobuf:"varint,8,opt,name=lists_replaced_first,json=listsReplacedFirst,proto3" json:"lists_replaced_first,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TitleSelector) Reset() {
@@ -487,6 +499,13 @@ func (x *TitleSelector) GetTitle() []byte {
 func (x *TitleSelector) GetAcceptsStale() bool {
 	if x != nil {
 		return x.AcceptsStale
+	}
+	return false
+}
+
+func (x *TitleSelector) GetListsReplacedFirst() bool {
+	if x != nil {
+		return x.ListsReplacedFirst
 	}
 	return false
 }
@@ -763,12 +782,13 @@ var File_storepb_admin_proto protoreflect.FileDescriptor
 const file_storepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x13storepb/admin.proto\x12\x11playhead.store.v1\"\a\n" +
-	"\x05Empty\"R\n" +
-	"\x14WaitReclaimedRequest\x12:\n" +
-	"\x19erases_uncommitted_shards\x18\x01 \x01(\bR\x17erasesUncommittedShards\"8\n" +
+	"\x05Empty\"A\n" +
+	"\x14WaitReclaimedRequest\x12#\n" +
+	"\rerases_values\x18\x02 \x01(\bR\ferasesValuesJ\x04\b\x01\x10\x02\"f\n" +
 	"\x15WaitReclaimedResponse\x12\x1f\n" +
 	"\vshard_bytes\x18\x01 \x01(\x03R\n" +
-	"shardBytes\"<\n" +
+	"shardBytes\x12,\n" +
+	"\x12settled_node_bytes\x18\x02 \x03(\x03R\x10settledNodeBytes\"<\n" +
 	"\x10AddMemberRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"$\n" +
@@ -786,7 +806,7 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\tNodeClock\x12 \n" +
 	"\funix_time_us\x18\x01 \x01(\x03R\n" +
 	"unixTimeUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xa8\x02\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xda\x02\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
@@ -794,7 +814,8 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x11title_id_prefixes\x18\x04 \x03(\tR\x0ftitleIdPrefixes\x124\n" +
 	"\x16needs_complete_entries\x18\x05 \x01(\bR\x14needsCompleteEntries\x12\x14\n" +
 	"\x05title\x18\x06 \x01(\fR\x05title\x12#\n" +
-	"\raccepts_stale\x18\a \x01(\bR\facceptsStale\"\xa0\x01\n" +
+	"\raccepts_stale\x18\a \x01(\bR\facceptsStale\x120\n" +
+	"\x14lists_replaced_first\x18\b \x01(\bR\x12listsReplacedFirst\"\xa0\x01\n" +
 	"\x0fRetentionPolicy\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x10min_free_percent\x18\x02 \x01(\rR\x0eminFreePercent\x12(\n" +

@@ -68,7 +68,7 @@ type AdminServiceClient interface {
 	// SetRetentionPolicy replaces the policy, if that still has the same revision.
 	SetRetentionPolicy(ctx context.Context, in *RetentionPolicy, opts ...grpc.CallOption) (*Empty, error)
 	// WaitReclaimed returns once the called node has applied everything that was
-	// committed before the call, and has freed the space of the deleted shards.
+	// committed before the call, and has freed the space of the deleted shards and of uploads that never committed.
 	WaitReclaimed(ctx context.Context, in *WaitReclaimedRequest, opts ...grpc.CallOption) (*WaitReclaimedResponse, error)
 	// ListColdVersions lists the cold tier, not the index. It returns each version of title_ids that has an object there.
 	// With title_id_prefixes, it adds the versions whose IDs have one, and those that the index lacks and whose ID is unknown.
@@ -294,7 +294,7 @@ type AdminServiceServer interface {
 	// SetRetentionPolicy replaces the policy, if that still has the same revision.
 	SetRetentionPolicy(context.Context, *RetentionPolicy) (*Empty, error)
 	// WaitReclaimed returns once the called node has applied everything that was
-	// committed before the call, and has freed the space of the deleted shards.
+	// committed before the call, and has freed the space of the deleted shards and of uploads that never committed.
 	WaitReclaimed(context.Context, *WaitReclaimedRequest) (*WaitReclaimedResponse, error)
 	// ListColdVersions lists the cold tier, not the index. It returns each version of title_ids that has an object there.
 	// With title_id_prefixes, it adds the versions whose IDs have one, and those that the index lacks and whose ID is unknown.

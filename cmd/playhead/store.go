@@ -56,6 +56,10 @@ func newStoreCommand() *cobra.Command {
 	flags.Var((*coldTierFlag)(&config.ColdTier), "cold-tier",
 		"s3://BUCKET[/PREFIX] or shared directory that takes the least recently watched segments as the disks fill")
 	_ = command.MarkFlagDirname("cold-tier") // It fails only for an unknown flag.
+	flags.DurationVar(&config.ColdAge, "cold-after", config.ColdAge,
+		"time without a viewer after which a title's segments move to the cold tier; 0 disables it")
+	flags.Int64Var(&config.MaxUnpackedCount, "max-unpacked-entries", config.MaxUnpackedCount,
+		"number of segments on the nodes above which some move to the cold tier; 0 disables it")
 	flags.Var((*byteCountFlag)(&config.MaxCopyBytes), "max-copy-size",
 		"largest segment stored as whole copies instead of erasure-coded; the same on all nodes")
 	flags.Var((*byteCountFlag)(&config.RepairBytesPerSecond), "repair-rate",

@@ -58,6 +58,8 @@ const (
 	PurgeKeepsValues        Name = "purge-keeps-values"
 	StartTrustsOldDisk      Name = "start-trusts-old-disk"
 	StartSkipsLoggedCommits Name = "start-skips-logged-commits"
+	PurgeKeepsShards        Name = "purge-keeps-shards"
+	MergeDeletesPacks       Name = "merge-deletes-packs"
 )
 
 // Further bugs that the simulation of the store must report.
@@ -85,6 +87,15 @@ const (
 	UnsyncedSnapshotFile       Name = "unsynced-snapshot-file"
 	RetentionIgnoresProgress   Name = "retention-ignores-progress"
 	VoteWhileLagging           Name = "vote-while-lagging"
+	TouchKeepsOldOrder         Name = "touch-keeps-old-order"
+	MergeForgetsCommits        Name = "merge-forgets-commits"
+)
+
+// Further bugs that the tests of the index and of the store must report.
+const (
+	FreeWithoutAbort            Name = "free-without-abort"
+	MigrationKeepsPartialTotals Name = "migration-keeps-partial-totals"
+	ProgressSkipsUploads        Name = "progress-skips-uploads"
 )
 
 // ChooseValue returns injected if name is active, and otherwise normal.

@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/consensus/replica"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
 )
 
 // RecordWatchedTitles implements storepb.AdminServiceServer.
@@ -82,48 +83,79 @@ func (s *server) WaitReclaimed(
 	if err := s.requireQuorum(ctx); err != nil {
 		return nil, err
 	}
-	s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...) // Retention must not purge titles to make up for failed uploads.
-	if request.ErasesUncommittedShards {
-		s.reclaimQueue.AddUnscannedFiles(s.shards)
-	}
 	var erasures errgroup.Group
-	erasures.Go(func() error { return s.eraseRetiredValues(ctx) })
-	if err := errors.Join(s.reclaimQueue.WaitReclaimed(ctx), erasures.Wait()); err != nil {
+	if request.ErasesValues {
+		erasures.Go(func() error { return s.eraseRetiredValues(ctx) })
+	}
+	// Retention must not purge titles to make up for space that a compaction frees. A takedown does not wait for one.
+	if err := errors.Join(s.reclaimer.WaitReclaimed(ctx, !request.ErasesValues), erasures.Wait()); err != nil {
 		return nil, err
 	}
-	return &storepb.WaitReclaimedResponse{ShardBytes: s.shards.GetAllocatedBytes()}, s.coldTier.WaitUntilPurged(ctx)
+	response := &storepb.WaitReclaimedResponse{
+		ShardBytes: s.measureUsedBytes(), SettledNodeBytes: computeSettledBytes(s.index.GetUsage(), s.getSettledPolicy()),
+	}
+	return response, s.coldTier.WaitUntilPurged(ctx)
 }
 
 // ListTitles implements storepb.AdminServiceServer.
 func (s *server) ListTitles(selector *storepb.TitleSelector, stream storepb.AdminService_ListTitlesServer) error {
 	policy := s.getSettledPolicy()
-	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
-		usage := &storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID}
-		hasMedia := false
-		var lastPack *model.Pack
-		err := s.visitEntries(title.TitleVersion, func(entry model.Entry) error {
-			kind := entry.Key.Track.Kind()
-			hasMedia = hasMedia || kind == segment.KindVideo || kind == segment.KindAudio
-			usage.IsSuperseded = usage.IsSuperseded || entry.Key.Track == segment.TrackSuperseded
-			if usage.EntryCount++; entry.HasShards() {
-				shardSize := erasure.GetShardSize(entry.Size, int(entry.Placement.DataShardCount))
-				usage.ShardBytes += int64(len(entry.Placement.Holders) * shardSize)
-				addSettledBytes(usage, entry, policy)
-			} else if entry.Pack != nil && entry.Pack != lastPack {
-				usage.PackBytes, lastPack = usage.PackBytes+int64(entry.Pack.Size), entry.Pack
-			}
-			return nil
-		})
-		if err == nil && !hasMedia && !usage.IsSuperseded && !title.WatchedAt.IsZero() {
-			// It may supply the subtitles of another version, whose viewers can turn them on at any time.
-			title.WatchedAt, err = s.index.FindLatestWatchTime(title.TitleHash)
+	sendTitle := func(title index.Title, isIncluded func(isReplaced bool) bool) error {
+		totals, err := s.index.GetTotals(title.TitleVersion)
+		latest := title.WatchedAt
+		if err == nil && totals.HasSiblings {
+			latest, err = s.index.FindLatestWatchTime(title.TitleHash)
 		}
-		if err != nil || !s.isSelected(title, selector) {
+		if !totals.HasMedia && !totals.IsSuperseded {
+			title.WatchedAt = latest // It may supply the subtitles of another version, whose viewers can turn them on at any time.
+		}
+		isReplaced := totals.IsSuperseded || latest.Sub(title.WatchedAt).Microseconds() > selector.MinUnwatchedUs
+		if err != nil || !s.isSelected(title, selector) || !isIncluded(isReplaced) {
 			return err
 		}
-		usage.WatchedAtUnixS = max(title.WatchedAt.Unix(), 0)
-		return stream.Send(usage)
+		return stream.Send(describeTitle(title, totals, policy))
+	}
+	if selector.ListsReplacedFirst {
+		sendReplaced := func(title index.Title) error {
+			return sendTitle(title, func(isReplaced bool) bool { return isReplaced })
+		}
+		if err := s.requireQuorum(stream.Context()); err != nil {
+			return err
+		} else if err := s.visitUnwatchedTitles(index.OrderReplaceable, selector, sendReplaced); err != nil {
+			return err
+		}
+	}
+	return s.visitTitles(stream.Context(), selector, func(title index.Title) error {
+		return sendTitle(title, func(isReplaced bool) bool { return !isReplaced || !selector.ListsReplacedFirst })
 	})
+}
+
+func describeTitle(title index.Title, totals index.Totals, policy placement.Policy) *storepb.TitleUsage {
+	usage := &storepb.TitleUsage{
+		Title: title.AppendTo(nil), TitleId: title.ID, WatchedAtUnixS: max(title.WatchedAt.Unix(), 0),
+		EntryCount: totals.PackedCount, PackBytes: totals.PackBytes, IsSuperseded: totals.IsSuperseded,
+		SettledNodeBytes: computeSettledBytes(totals.Usage, policy),
+	}
+	for group := range totals.Usage.ListGroups() {
+		usage.EntryCount += group.Count
+		usage.ShardBytes += int64(policy.Active.Len()) * group.GetValueBytes()
+		if group.DataShardCount > 0 {
+			usage.ShardBytes += group.Count * int64(group.Nodes.Len()*erasure.GetShardSize(group.Size, group.DataShardCount))
+		}
+	}
+	return usage
+}
+
+// visitUnwatchedTitles visits the title versions of order through the cutoff of selector, the longest unwatched first.
+func (s *server) visitUnwatchedTitles(order index.Order, selector *storepb.TitleSelector, visit func(index.Title) error) error {
+	for title, err := range s.index.ScanOrder(order, index.Title{}) {
+		if err != nil || title.WatchedAt.UnixMicro() > selector.WatchedBeforeUnixUs {
+			return err
+		} else if err := visit(title); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // FindPurgedTitles implements storepb.AdminServiceServer.
@@ -196,7 +228,9 @@ func (s *server) visitTitles(ctx context.Context, selector *storepb.TitleSelecto
 		return s.visitVersion(selector.Title, visitSelected)
 	}
 	ids := selector.TitleIds
-	if len(ids) == 0 {
+	if len(ids) == 0 && selector.MinUnwatchedUs > 0 {
+		return s.visitUnwatchedTitles(index.OrderStored, selector, visitSelected)
+	} else if len(ids) == 0 {
 		ids = []string{""}
 	}
 	for _, id := range ids {

@@ -7,17 +7,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dimora/playhead/internal/store/data/reclaim"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
-
-func (s *server) runReclamation(ctx context.Context) {
-	s.reclaimQueue.Run(ctx, reclaim.Config{
-		ID: s.config.ID, Consensus: s.consensus, Log: s.shards, UploadTimeout: s.config.UploadTimeout, Logger: s.logger,
-	})
-}
 
 func (s *server) runScrubs(ctx context.Context) {
 	cursorPath := filepath.Join(s.config.DataDirectory, scrubCursorName)
@@ -31,8 +24,6 @@ func (s *server) runScrubs(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the scrub failed", "error", err)
 		}
-		// This finds the unreferenced shards that were written just before a restart.
-		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
 		delay = s.config.ScrubInterval
 	}
 }

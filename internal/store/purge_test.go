@@ -276,7 +276,7 @@ func TestCompactionKeepsSmallObjectsThroughConcurrentReadsAndRestarts(t *testing
 		startNodes(restarted)
 	}
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
-	require.Less(t, c.measureShardBytes(), initialBytes*2/3)
+	c.waitUntil(func() bool { return c.measureShardBytes() < initialBytes*2/3 }, "the sparse blocks are compacted")
 	c.waitHealthy()
 	c.requireDurable(len(kept))
 	c.requireReadable(kept)

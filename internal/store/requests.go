@@ -139,7 +139,7 @@ func (s *server) writeShard(key segment.Key, request *storepb.Request, respond f
 	}
 	failure := s.checkWrite(request)
 	// The reported level lags, so a burst of writes would exceed the capacity.
-	usedBytes := s.shards.GetQueuedBytes() + s.shards.GetAllocatedBytes()
+	usedBytes := s.shards.GetQueuedBytes() + s.measureUsedBytes()
 	isFull := computeDiskLevel(usedBytes, s.GetState().CapacityBytes) == storepb.DiskLevel_DISK_FULL
 	if failure == nil && isFull && (!request.IsReplacement || s.freeBytes.Load() < replacementReserveBytes) {
 		failure = storepb.NewFailure(storepb.Code_FULL, "the disk of store node %d is full", s.config.ID)

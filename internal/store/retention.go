@@ -22,7 +22,7 @@ import (
 
 const (
 	retentionCheckInterval = time.Second
-	// retentionIdleFactor keeps rounds that find nothing to purge, each of which scans the index, to a tenth of the time.
+	// retentionIdleFactor keeps rounds that find nothing to purge, each of which commits watch times, to a tenth of the time.
 	retentionIdleFactor = 9
 )
 
@@ -65,17 +65,27 @@ func (s *server) getSettledPolicy() placement.Policy {
 	return policy
 }
 
-// addSettledBytes adds the shards of entry, after any recode that policy calls for, to usage.SettledNodeBytes.
-func addSettledBytes(usage *storepb.TitleUsage, entry model.Entry, policy placement.Policy) {
-	dataShardCount, holders := policy.PlanCode(entry.Size, policy.Active, entry.Placement)
-	if dataShardCount <= int(entry.Placement.DataShardCount) {
-		dataShardCount, holders = int(entry.Placement.DataShardCount), entry.Placement.GetNodes()
+// computeSettledBytes returns the disk space of usage by node ID, after any recode that policy calls for.
+func computeSettledBytes(usage model.Usage, policy placement.Policy) []int64 {
+	nodeBytes := make([]int64, model.MaxNodeCount+1)
+	for group := range usage.ListGroups() {
+		byteCount, holders := group.GetValueBytes(), policy.Active
+		if group.DataShardCount > 0 {
+			current := model.Placement{DataShardCount: uint8(group.DataShardCount)}
+			for _, id := range group.Nodes.ListIDs() {
+				current.Holders = append(current.Holders, model.Holder{Node: id})
+			}
+			var dataShardCount int
+			if dataShardCount, holders = policy.PlanCode(group.Size, policy.Active, current); dataShardCount <= group.DataShardCount {
+				dataShardCount, holders = group.DataShardCount, group.Nodes
+			}
+			byteCount = group.Count * shardlog.Record{Size: erasure.GetShardSize(group.Size, dataShardCount)}.GetSettledBytes()
+		}
+		for _, id := range holders.ListIDs() {
+			nodeBytes[id] += byteCount
+		}
 	}
-	record := shardlog.Record{Size: erasure.GetShardSize(entry.Size, dataShardCount)}
-	for _, id := range holders.ListIDs() {
-		usage.SettledNodeBytes = append(usage.SettledNodeBytes, make([]int64, max(int(id)+1-len(usage.SettledNodeBytes), 0))...)
-		usage.SettledNodeBytes[id] += record.GetSettledBytes()
-	}
+	return nodeBytes
 }
 
 // runRetention makes the leader apply the retention policy, as a client of its own store.

@@ -86,11 +86,9 @@ func (s *server) refreshState() {
 		s.logger.Warn("disk use crossed a watermark", "disk_level", state.DiskLevel.String(),
 			"shard_bytes", state.ShardBytes, "capacity_bytes", state.CapacityBytes)
 	}
-	if (state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired) ||
-		(state.DiskLevel != storepb.DiskLevel_DISK_NORMAL && state.ColdTier.GetIsWritable()) {
-		// The repair may need the space of failed uploads, and no move frees it.
-		s.reclaimQueue.AddFiles(s.shards.TakeFilesWithOrphans()...)
-	}
+	// The repair may need the space of failed uploads, and no move frees it.
+	s.reclaimer.SetLacksSpace((state.DiskLevel == storepb.DiskLevel_DISK_FULL && !state.IsRepaired) ||
+		(state.DiskLevel != storepb.DiskLevel_DISK_NORMAL && state.ColdTier.GetIsWritable()))
 	s.writer.Pool.UpdateMembers()
 	s.consensus.SetDownNodes(transport.FindDownNodes(s.writer.Pool.GetMembers()))
 	s.exchange.AnnounceState()
@@ -102,7 +100,7 @@ func (s *server) collectState() *storepb.NodeState {
 		Version: buildinfo.GetVersion(), Zone: s.config.Zone,
 		Id: uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
-		ShardBytes: s.shards.GetAllocatedBytes(), Repair: s.repairer.GetState(replicated),
+		ShardBytes: s.measureUsedBytes(), Repair: s.repairer.GetState(replicated),
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker), Incarnation: status.Incarnation,
 		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(), IsDrainSuspended: replicated.IsDrainSuspended,
 		RepairedTolerance: int32(replicated.RepairedTolerance), RemovedNodes: uint32(replicated.RemovedNodes),
@@ -123,11 +121,11 @@ func (s *server) collectState() *storepb.NodeState {
 	state.LiveNodes, state.SlowNodes = uint32(vote.Live), uint32(vote.Slow)
 	reachable, unreachable := s.availability.classifyLinks(replicated.GetMemberSet())
 	state.ReachableNodes, state.UnreachableNodes = uint32(reachable), uint32(unreachable)
-	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimQueue.IsIdle() {
+	if state.DiskLevel >= storepb.DiskLevel_DISK_REFUSES_SOON && !state.IsRepaired && !s.reclaimer.IsIdle() {
 		state.Repair.IsComplete = false // The growth of a full store is complete once it has freed space.
 	}
 	state.Advice = append(s.describeUnaddedPeers(replicated, status.Lost), s.coldTier.ListAdvice()...)
-	if err := s.reclaimQueue.GetFileFailure(); err != nil {
+	if err := s.reclaimer.GetFileFailure(); err != nil {
 		state.Advice = append(state.Advice, fmt.Sprintf("store node %d %v; check or replace its disk", s.config.ID, err))
 	}
 	members := replicated.Members
@@ -176,6 +174,11 @@ func (s *server) describeUnaddedPeers(replicated *model.State, lost []model.Node
 		advice = append(advice, fmt.Sprintf("store node %d is in --peers but is not a member: %s", id, action))
 	}
 	return advice
+}
+
+// measureUsedBytes returns the disk space of the shards, and of the entries that hold their value.
+func (s *server) measureUsedBytes() int64 {
+	return s.shards.GetAllocatedBytes() + s.index.GetUsage().SumValueBytes()
 }
 
 // measureCapacity returns the value of shardBytes at which no space would be left for shards.

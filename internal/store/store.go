@@ -47,7 +47,7 @@ const (
 	ShardDirectoryName     = "shards"
 	consensusDirectoryName = "consensus"
 	scrubCursorName        = "scrub-cursor.v1"
-	reclaimQueueName       = "reclaim-queue.v1"
+	reclaimProgressName    = "reclaim-progress.v1"
 	coldLocationName       = "cold-location.v1"
 	suspectFilesName       = "suspect-files.v1"
 	auditRecordName        = "audit-record.v1"
@@ -73,6 +73,9 @@ type Config struct {
 	CapacityBytes int
 	// ColdTier is cold.Config.Location.
 	ColdTier string
+	// ColdAge is cold.Config.MaxUnwatchedAge, and MaxUnpackedCount is cold.Config.MaxEntryCount.
+	ColdAge          time.Duration
+	MaxUnpackedCount int64
 	// MaxCopyBytes is placement.Policy.MaxCopyBytes. All nodes must have the same value.
 	MaxCopyBytes    int
 	IndexCacheBytes int
@@ -87,10 +90,12 @@ type Config struct {
 
 // DefaultConfig holds the defaults of the fields that have one.
 var DefaultConfig = Config{
-	MaxCopyBytes:    upload.DefaultMaxCopyBytes,
-	IndexCacheBytes: index.DefaultCacheBytes,
-	ScrubInterval:   time.Hour,
-	UploadTimeout:   3 * time.Second,
+	MaxCopyBytes:     upload.DefaultMaxCopyBytes,
+	IndexCacheBytes:  index.DefaultCacheBytes,
+	ScrubInterval:    time.Hour,
+	UploadTimeout:    3 * time.Second,
+	ColdAge:          24 * time.Hour,
+	MaxUnpackedCount: 10_000_000,
 }
 
 func (c *Config) validate() error {
@@ -103,6 +108,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--zone is %q, expected printable UTF-8 of at most %d bytes", c.Zone, maxZoneBytes)
 	case c.RepairBytesPerSecond < 0 || c.ScrubBytesPerSecond < 0 || c.ScrubInterval <= 0:
 		return errors.New("--scrub-interval must be positive, and --repair-rate and --scrub-rate must not be negative")
+	case c.ColdAge < 0 || c.MaxUnpackedCount < 0:
+		return errors.New("--cold-after and --max-unpacked-entries must not be negative")
 	}
 	return nil
 }
@@ -125,7 +132,7 @@ type server struct {
 	hub              *watch.Hub
 	repairer         *repair.Repairer
 	coldTier         *cold.Tier
-	reclaimQueue     reclaim.Queue
+	reclaimer        *reclaim.Reclaimer
 	state            atomic.Pointer[storepb.NodeState]
 	lastWriteFailure atomic.Pointer[time.Time]
 	// hasUnreadableMetadata is set by runMetadataScrubs.
@@ -196,7 +203,10 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		return err
 	}
 	defer s.shards.Close()
-	s.reclaimQueue.Load(filepath.Join(config.DataDirectory, reclaimQueueName))
+	s.reclaimer = reclaim.New(reclaim.Config{
+		ID: config.ID, Consensus: s.consensus, Log: s.shards, UploadTimeout: config.UploadTimeout, Logger: s.logger,
+		ProgressPath: filepath.Join(config.DataDirectory, reclaimProgressName),
+	})
 	peers := maps.Clone(config.Peers)
 	delete(peers, config.ID)
 	s.writer.GetState = s.index.GetState
@@ -215,7 +225,8 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
 		LocationRecordPath:  filepath.Join(config.DataDirectory, coldLocationName),
 		DamagedPacksPath:    filepath.Join(config.DataDirectory, damagedPacksName),
-		RecordWatchedTitles: s.hub.RecordAllTitles, LoadRetentionPolicy: s.loadRetentionPolicy,
+		RecordWatchedTitles: s.hub.RecordAllTitles, MarkWatched: s.hub.MarkWatched, LoadRetentionPolicy: s.loadRetentionPolicy,
+		MaxUnwatchedAge: config.ColdAge, MaxEntryCount: config.MaxUnpackedCount,
 		Logger: s.logger, Metrics: environment.Metrics,
 	})
 	if err != nil {
@@ -254,9 +265,8 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	})
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
-		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.runReclamation, s.repairer.Run, s.coldTier.Run,
+		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.reclaimer.Run, s.repairer.Run, s.coldTier.Run,
 		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures,
-		func(ctx context.Context) { s.reclaimQueue.FreePackedRecords(ctx, s.shards) },
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })
@@ -276,37 +286,14 @@ func (s *server) observeChanges(changes index.Changes) {
 		s.hub.PublishChanges(changes)
 	}
 	s.repairer.ObserveChanges(changes)
+	s.reclaimer.ObserveChanges(changes)
 	for _, entry := range changes.Committed {
 		s.exchange.RecordCommit(entry.Size)
-		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
-			s.shards.MarkCommitted(record)
-		}
 	}
 	for _, title := range changes.Retired {
 		s.retiredTitles.Set(title, struct{}{})
 	}
-	for _, entry := range changes.Removed {
-		s.scheduleReclamation(entry)
-	}
-	for _, entry := range changes.Packed {
-		if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
-			s.reclaimQueue.AddPackedRecord(record)
-		}
-	}
-	for _, replacement := range changes.Replaced {
-		oldRecord, _ := shardlog.FindRecord(replacement.Old, s.config.ID)
-		if newRecord, _ := shardlog.FindRecord(replacement.New, s.config.ID); newRecord != oldRecord {
-			s.scheduleReclamation(replacement.Old)
-		}
-	}
 	if changes.IsReset {
 		s.retiredTitles.InvalidateAll()
-		s.reclaimQueue.AddFiles(s.shards.ListFiles()...)
-	}
-}
-
-func (s *server) scheduleReclamation(entry model.Entry) {
-	if record, isHolder := shardlog.FindRecord(entry, s.config.ID); isHolder {
-		s.reclaimQueue.AddFiles(record.Address.GetFile())
 	}
 }

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -45,7 +44,7 @@ func startCluster(ctx context.Context, config Config, recorded *history.Writer) 
 				return nil, err
 			}
 			if role == launcher.RoleStore && c.coldTier.location != "" {
-				added.Argv = append(added.Argv, "--cold-tier", c.coldTier.location, fmt.Sprint("--capacity=", config.computeCapacityBytes()))
+				added.Argv = append(added.Argv, c.coldTier.listStoreArguments(config)...)
 			}
 			if role == launcher.RoleStore && ordinal >= minStoreCount && config.getScenario().hasSpareStores {
 				c.spareNodes = append(c.spareNodes, added)

@@ -84,6 +84,15 @@ func (c Config) computeCapacityBytes() int {
 	return max(capacitySegmentCount*cmp.Or(c.Encoder.FakeSegmentBytes, realSegmentBytes), minCapacityBytes)
 }
 
+// listStoreArguments sets limits that cause moves. Segments that are stored in their entries would never fill the capacity.
+func (t *coldTier) listStoreArguments(config Config) []string {
+	arguments := []string{"--cold-tier", t.location, fmt.Sprint("--capacity=", config.computeCapacityBytes())}
+	if size := config.Encoder.FakeSegmentBytes; size > 0 && size <= model.MaxValueBytes {
+		arguments = append(arguments, "--max-unpacked-entries=1", "--cold-after=5s")
+	}
+	return arguments
+}
+
 // planMoveFaults stops a store node at each step of a move.
 func planMoveFaults(_ Config, random *rand.Rand) (rounds []round) {
 	for _, kind := range []string{

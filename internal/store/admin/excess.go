@@ -50,15 +50,15 @@ func (e spaceExcess) needsPurge() bool {
 
 func (e spaceExcess) subtractTitle(title *storepb.TitleUsage) {
 	for id := range e.nodeBytes {
-		e.nodeBytes[id] -= getSettledBytes(title, id)
+		e.nodeBytes[id] -= getSettledBytes(title.SettledNodeBytes, id)
 	}
 }
 
-func getSettledBytes(title *storepb.TitleUsage, id model.NodeID) int64 {
-	if int(id) >= len(title.SettledNodeBytes) {
+func getSettledBytes(nodeBytes []int64, id model.NodeID) int64 {
+	if int(id) >= len(nodeBytes) {
 		return 0
 	}
-	return title.SettledNodeBytes[id]
+	return nodeBytes[id]
 }
 
 // LacksFreeSpace reports whether the last heartbeats of members show less free space than policy requires.
@@ -70,19 +70,12 @@ func LacksFreeSpace(policy *storepb.RetentionPolicy, members []transport.Member)
 	return computeExcess(policy, members, usedBytes).needsPurge()
 }
 
-// limitToSettledUsage lowers usedBytes to what titles need on each node. The rest is freed without a purge, by a
+// limitToSettledUsage lowers the used bytes of member to what all titles need there. The rest is freed without a purge, by a
 // recode or by reclamation. It counts only on a full node, which has no space for a recode, and outside membership changes.
-func (c *Client) limitToSettledUsage(usedBytes map[model.NodeID]int64, titles []*storepb.TitleUsage) {
-	membership := c.pool.GetMembership()
-	isStable := c.pool.GetNewestState().GetIsRepaired() && membership.DrainingNodes == 0
-	for _, member := range c.pool.GetMembers() {
-		if isStable && member.GetReachableState().GetDiskLevel() == storepb.DiskLevel_DISK_FULL {
-			continue
-		}
-		var settledBytes int64
-		for _, title := range titles {
-			settledBytes += getSettledBytes(title, member.ID)
-		}
-		usedBytes[member.ID] = min(usedBytes[member.ID], settledBytes)
+func (c *Client) limitToSettledUsage(member transport.Member, usage *storepb.WaitReclaimedResponse) int64 {
+	isStable := c.pool.GetNewestState().GetIsRepaired() && c.pool.GetMembership().DrainingNodes == 0
+	if isStable && member.GetReachableState().GetDiskLevel() == storepb.DiskLevel_DISK_FULL {
+		return usage.ShardBytes
 	}
+	return min(usage.ShardBytes, getSettledBytes(usage.SettledNodeBytes, member.ID))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -30,6 +31,13 @@ const (
 
 // ListTitles returns the stored title versions that selector selects.
 func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector) ([]*storepb.TitleUsage, error) {
+	return c.listFirstTitles(ctx, selector, math.MaxInt, func(*storepb.TitleUsage) bool { return true })
+}
+
+// listFirstTitles is ListTitles for the first maxCount title versions for which isIncluded returns true.
+func (c *Client) listFirstTitles(
+	ctx context.Context, selector *storepb.TitleSelector, maxCount int, isIncluded func(*storepb.TitleUsage) bool,
+) (titles []*storepb.TitleUsage, err error) {
 	// The nodes commit title IDs together with the watch times.
 	if selector.MinUnwatchedUs > 0 || (len(selector.TitleIdPrefixes) > 0 && c.GetBlocker() != storepb.Blocker_MAJORITY_LOST) {
 		cutoff, err := c.computeWatchCutoff(ctx, time.Duration(selector.MinUnwatchedUs)*time.Microsecond)
@@ -39,9 +47,21 @@ func (c *Client) ListTitles(ctx context.Context, selector *storepb.TitleSelector
 		selector = proto.CloneOf(selector)
 		selector.WatchedBeforeUnixUs = cutoff.UnixMicro()
 	}
-	return c.receiveTitles(ctx, func(admin storepb.AdminServiceClient) (titleStream, error) {
-		return admin.ListTitles(ctx, selector)
+	err = c.pool.CallWritableNode(ctx, func(admin storepb.AdminServiceClient) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := admin.ListTitles(ctx, selector)
+		for titles = nil; err == nil && len(titles) < maxCount; {
+			var title *storepb.TitleUsage
+			if title, err = stream.Recv(); errors.Is(err, io.EOF) {
+				return nil
+			} else if err == nil && isIncluded(title) {
+				titles = append(titles, title)
+			}
+		}
+		return err
 	})
+	return titles, err
 }
 
 type titleStream = grpc.ServerStreamingClient[storepb.TitleUsage]
@@ -251,7 +271,7 @@ func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member)
 	switch {
 	case member.GetReachableState() != nil:
 		return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
-			_, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{ErasesUncommittedShards: true})
+			_, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{ErasesValues: true})
 			return err
 		})
 	case member.IsLost:

@@ -1,13 +1,11 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
@@ -17,6 +15,9 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
 )
+
+// maxRetentionCandidates is the number of title versions that one round of the retention policy can purge.
+const maxRetentionCandidates = 4096
 
 // GetRetentionPolicy returns the current policy.
 func (c *Client) GetRetentionPolicy(ctx context.Context) (policy *storepb.RetentionPolicy, err error) {
@@ -45,7 +46,7 @@ func (c *Client) ApplyRetention(ctx context.Context) ([]*storepb.TitleUsage, err
 	if err != nil || len(titles) == 0 {
 		return nil, err
 	}
-	// The listing can take minutes, and an operator may have pinned a title since.
+	// An operator may have pinned a title during the selection.
 	if current, err := c.GetRetentionPolicy(ctx); err != nil || current.Revision != policy.Revision {
 		return nil, err
 	}
@@ -55,7 +56,7 @@ func (c *Client) ApplyRetention(ctx context.Context) ([]*storepb.TitleUsage, err
 	return titles, nil
 }
 
-// measureReclaimedUsage returns the shard bytes of each node that has freed all unreferenced shards.
+// measureReclaimedUsage returns the used bytes of each node that has freed all unreferenced shards.
 // Space that an earlier purge or a failed upload has yet to free must not count.
 func (c *Client) measureReclaimedUsage(ctx context.Context) (map[model.NodeID]int64, error) {
 	var mutex sync.Mutex
@@ -64,11 +65,11 @@ func (c *Client) measureReclaimedUsage(ctx context.Context) (map[model.NodeID]in
 	for _, member := range c.pool.GetMembers() {
 		calls.Go(func() error {
 			_, err := c.callNodes(ctx, []transport.Member{member}, func(ctx context.Context, admin storepb.AdminServiceClient) error {
-				response, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{ErasesUncommittedShards: true})
+				response, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{})
 				if err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
-					usedBytes[member.ID] = response.ShardBytes
+					usedBytes[member.ID] = c.limitToSettledUsage(member, response)
 				}
 				return nil
 			})
@@ -81,61 +82,33 @@ func (c *Client) measureReclaimedUsage(ctx context.Context) (map[model.NodeID]in
 func (c *Client) selectForRetention(
 	ctx context.Context, policy *storepb.RetentionPolicy,
 ) (selected []*storepb.TitleUsage, err error) {
-	minAge := time.Duration(policy.MinUnwatchedUs) * time.Microsecond
-	cutoff, err := c.computeWatchCutoff(ctx, minAge)
-	if err != nil {
-		return nil, err
-	}
-	titles, err := c.ListTitles(ctx, &storepb.TitleSelector{})
+	selector, pins := &storepb.TitleSelector{MinUnwatchedUs: max(policy.MinUnwatchedUs, 1), ListsReplacedFirst: true}, NewPinSet(policy)
+	titles, err := c.listFirstTitles(ctx, selector, maxRetentionCandidates, func(title *storepb.TitleUsage) bool {
+		return title.TitleId != "" && !pins.Contains(title.TitleId) // A version without an ID is a key record, or may be pinned.
+	})
 	if err != nil {
 		return nil, err
 	}
 	// The listing comes first. A concurrent purge then lowers the selection, and cannot raise it.
 	usedBytes, err := c.measureReclaimedUsage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c.limitToSettledUsage(usedBytes, titles)
 	excess := computeExcess(policy, c.pool.GetMembers(), usedBytes)
-	if !excess.needsPurge() {
-		return nil, nil
+	if err != nil || !excess.needsPurge() {
+		return nil, err
+	} else if len(titles) == 0 {
+		return nil, errors.New("too little space is free, and all titles are pinned or recently watched")
 	}
-	sortForRetention(titles, minAge)
-	pins := NewPinSet(policy)
 	selector, isSelected := &storepb.TitleSelector{MinUnwatchedUs: policy.MinUnwatchedUs}, map[string]bool{}
 	for _, title := range titles {
-		// A version without an ID has no known watch time, or is a key record, or may be pinned.
-		if excess.needsPurge() && title.TitleId != "" && title.WatchedAtUnixS < cutoff.Unix() && !pins.Contains(title.TitleId) {
+		if excess.needsPurge() {
 			selector.TitleIds, isSelected[string(title.Title)] = append(selector.TitleIds, title.TitleId), true
 			excess.subtractTitle(title)
 		}
 	}
-	if len(isSelected) == 0 {
-		return nil, errors.New("too little space is free, and all titles are pinned or recently watched")
-	}
-	// This second, short listing drops the titles that were watched during the first.
+	// This second listing drops the titles that were watched since the first.
 	slices.Sort(selector.TitleIds)
 	selector.TitleIds = slices.Compact(selector.TitleIds)
 	selected, err = c.ListTitles(ctx, selector)
 	return slices.DeleteFunc(selected, func(title *storepb.TitleUsage) bool { return !isSelected[string(title.Title)] }), err
-}
-
-// sortForRetention puts superseded versions first, and otherwise the longest unwatched. A version
-// is superseded if it has that marker, or if another version of its title was watched over minAge later.
-func sortForRetention(titles []*storepb.TitleUsage, minAge time.Duration) {
-	latestTimes := map[string]int64{}
-	for _, title := range titles {
-		latestTimes[title.TitleId] = max(latestTimes[title.TitleId], title.WatchedAtUnixS)
-	}
-	getRank := func(title *storepb.TitleUsage) int {
-		if title.IsSuperseded || latestTimes[title.TitleId]-title.WatchedAtUnixS > int64(minAge.Seconds()) {
-			return 0
-		}
-		return 1
-	}
-	slices.SortFunc(titles, func(left, right *storepb.TitleUsage) int {
-		return cmp.Or(getRank(left)-getRank(right), cmp.Compare(left.WatchedAtUnixS, right.WatchedAtUnixS))
-	})
 }
 
 // PinSet holds the paths of pinned titles and directories in Unicode NFC, because an

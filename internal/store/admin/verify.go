@@ -221,17 +221,25 @@ func (v *verifier) inspectPackedObject(ctx context.Context, packed model.Entry) 
 	if entry.IsSealed {
 		finding.keyID = keyring.ReadKeyID(data)
 	}
-	poll, isCached := v.packPolls.GetIfPresent(packed.Pack.PackName)
-	if !isCached {
-		if poll = pool.PollColdObject(ctx, packed.Pack.FormatPath(), storepb.Code_OK); poll.IsConfirmed {
-			v.packPolls.Set(packed.Pack.PackName, poll)
-		}
+	poll := v.pollPack(ctx, packed.Pack.PackName)
+	if poll.IsConfirmed {
+		poll = v.pollPack(ctx, entry.Pack.PackName) // It differs if the first is a list.
 	}
 	for _, id := range poll.Confirming.ListIDs() {
 		finding.IntactNodes = append(finding.IntactNodes, int(id))
 	}
 	finding.IsUnchecked = !finding.isDurable() && poll.Denying == 0
 	return finding
+}
+
+func (v *verifier) pollPack(ctx context.Context, name model.PackName) transport.ColdObjectPoll {
+	poll, isCached := v.packPolls.GetIfPresent(name)
+	if !isCached {
+		if poll = v.client.pool.PollColdObject(ctx, name.FormatPath(), storepb.Code_OK); poll.IsConfirmed {
+			v.packPolls.Set(name, poll)
+		}
+	}
+	return poll
 }
 
 // inspectValue requires the value of entry in the indexes of f+1 nodes.

@@ -124,9 +124,10 @@ func (t *Tier) runDamageChecks(ctx context.Context) {
 
 func (t *Tier) isFirstDamageResolved(ctx context.Context) bool {
 	packed, packCount := t.damage.getFirstEntry()
-	if packCount == 0 || !t.isReferenced(packed) {
+	current, _ := t.index.Lookup(packed.Key) // It can name a list, or after a restore another pack.
+	if packCount == 0 || current.Pack == nil {
 		return packCount > 0
 	}
-	_, _, err := t.ReadObject(ctx, packed, true)
+	_, _, err := t.ReadObject(ctx, current, true)
 	return err == nil
 }

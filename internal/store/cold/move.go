@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
@@ -34,6 +36,8 @@ const (
 	// A move streams its pack, and holds one batch of objects in memory.
 	batchBytes, batchTableBytes = 2 << 20, 2 << 10
 	maxConcurrentMoves          = 16
+	// A pack that holds only values takes little bandwidth, so valuePackFactor of them count as one move.
+	valuePackFactor = 4
 	// moveLimitInterval is the time without a failure after which a reduced limit of concurrent moves doubles.
 	moveLimitInterval = 30 * time.Second
 	// An upload may take minUploadTimeout, and uploadTimeoutPerByte for each byte.
@@ -52,8 +56,6 @@ const (
 type mover struct {
 	*Tier
 	watchRecords rate.Sometimes
-	// movesMetadata is indexed by the node of a plan.
-	movesMetadata [model.MaxNodeCount + 1]bool
 	// isInShortage is set once the excess exceeds the margin or any node commits a pack, and until the excess is gone.
 	isInShortage bool
 	// packCount is that of the index, and rose last at lastPackTime.
@@ -89,7 +91,9 @@ func (m *mover) moveExcess(ctx context.Context) error {
 	if err != nil || !m.isReachable() || m.Pool.GetColdTierNodes().Reachable == 0 {
 		return err
 	} else if !m.isInShortage || m.checkSharedLocation() != nil {
-		m.uploadFailure.Store(nil)
+		if !m.hasFailedLimitMove.Load() {
+			m.uploadFailure.Store(nil)
+		}
 		return nil
 	}
 	m.watchRecords.Do(func() {
@@ -101,24 +105,29 @@ func (m *mover) moveExcess(ctx context.Context) error {
 	startTime := time.Now()
 	var worst shortage
 	var candidates []candidate
+	var endsShortage bool
 	// A node that other files have filled has nothing left to move.
 	for ; len(candidates) == 0 && len(shortages) > 0; shortages = shortages[1:] {
 		worst = shortages[0]
-		if candidates, err = m.planMoves(ctx, policy, worst); err != nil {
+		if candidates, endsShortage, err = m.planMoves(policy, worst); err != nil {
 			return err
 		}
 	}
 	if len(candidates) == 0 {
 		m.isInShortage = false
-	} else if last := len(candidates) - 1; last > 0 && candidates[last].endsShortage && !worst.isUrgent {
+	} else if last := len(candidates) - 1; last > 0 && endsShortage && !worst.isUrgent {
 		// It waits for a later plan, or it could end the shortage before other nodes have begun the titles before it.
 		candidates = candidates[:last]
 	}
 	// The delay keeps the scans of a node that has nothing to move to half of a core.
 	delay := time.Since(startTime)
-	reachability := m.reachability.Load()
-	err = m.moveTitles(ctx, policy, worst.node, candidates)
-	m.updateMoveLimit(err != nil && reachability.Err() != nil)
+	err = m.moveTitles(ctx, func(yield func(candidate, error) bool) {
+		for _, planned := range candidates {
+			if !yield(planned, nil) {
+				return
+			}
+		}
+	}, func() bool { return m.isPlanCurrent(policy, worst.node) })
 	return cmp.Or(err, wait.Sleep(ctx, delay))
 }
 
@@ -142,27 +151,52 @@ func (t *Tier) isPlanCurrent(policy *storepb.RetentionPolicy, node model.NodeID)
 		slices.ContainsFunc(t.listShortages(policy), func(s shortage) bool { return s.node == node })
 }
 
-func (m *mover) moveTitles(
-	ctx context.Context, policy *storepb.RetentionPolicy, node model.NodeID, candidates []candidate,
-) error {
+// canMove reports whether this node and a majority reach the same tier.
+func (t *Tier) canMove() bool {
+	return t.isReachable() && t.Pool.GetColdTierNodes().Reachable != 0 && t.checkSharedLocation() == nil
+}
+
+// moveTitles moves this node's share of candidates, for as long as isNeeded returns true.
+func (m *mover) moveTitles(ctx context.Context, candidates iter.Seq2[candidate, error], isNeeded func() bool) (err error) {
+	reachability, permits := m.reachability.Load(), semaphore.NewWeighted(int64(m.moveLimit*valuePackFactor))
 	var moves errgroup.Group
-	moves.SetLimit(m.moveLimit)
-	for _, planned := range candidates {
-		if !m.ownsTitle(planned.title, m.Pool.GetColdTierNodes().Writable) {
-			continue
+	defer func() {
+		err = errors.Join(err, moves.Wait())
+		m.updateMoveLimit(err != nil && reachability.Err() != nil)
+	}()
+	for planned, err := range candidates {
+		var entries []model.Entry
+		if err == nil && m.ownsTitle(planned.TitleVersion, m.Pool.GetColdTierNodes().Writable) && !m.isMoving(planned.TitleVersion) {
+			entries, err = m.listEntriesToMove(planned)
 		}
-		entries, err := m.listEntriesToMove(planned)
 		if err != nil {
-			return errors.Join(err, moves.Wait())
+			return err
 		}
 		for _, packed := range splitEntries(entries, packBytes, packTableBytes) {
-			if ctx.Err() != nil || !m.isReachable() || !m.isPlanCurrent(policy, node) || m.canRaiseMoveLimit() {
-				return moves.Wait()
+			weight := int64(1)
+			if slices.ContainsFunc(packed, model.Entry.HasShards) {
+				weight = valuePackFactor
 			}
-			moves.Go(func() error { return m.movePack(ctx, packed) })
+			if permits.Acquire(ctx, weight) != nil || !m.isReachable() || !isNeeded() || m.canRaiseMoveLimit() {
+				return nil
+			}
+			moves.Go(func() error {
+				defer permits.Release(weight)
+				return m.movePack(ctx, packed)
+			})
 		}
 	}
-	return moves.Wait()
+	return nil
+}
+
+// isMoving keeps the goroutines of one node from uploading the same objects, and a merge from rejecting a BeginPack.
+func (t *Tier) isMoving(title segment.TitleVersion) bool {
+	for name := range t.movingPacks.Range {
+		if name.(model.PackName).Title == title {
+			return true
+		}
+	}
+	return false
 }
 
 // ownsTitle divides the titles among those of nodes that can commit and have no disk fault. It counts this node in any case,
@@ -189,21 +223,20 @@ func selectOwner(title segment.TitleVersion, members, candidates model.NodeSet) 
 }
 
 func (t *Tier) listEntriesToMove(planned candidate) (entries []model.Entry, err error) {
-	title, err := t.index.GetTitle(planned.title)
-	if err != nil || title.WatchedAt.Sub(time.Unix(planned.watchedAt, 0)) > maxWatchTimeChange {
+	title, err := t.index.GetTitle(planned.TitleVersion)
+	if err != nil || title.WatchedAt.Sub(planned.WatchedAt) > maxWatchTimeChange {
 		return nil, err
 	}
-	for entry, err := range t.index.ScanTitleEntries(planned.title) {
+	for entry, err := range t.index.ScanTitleEntries(planned.TitleVersion) {
 		if err != nil {
 			return nil, err
-		} else if planned.includesEntry(entry) {
+		} else if planned.includesMetadata || entry.Key.Track.Kind() != segment.KindMetadata {
 			entries = append(entries, entry)
 		}
 	}
 	return entries, nil
 }
 
-// movePack returns nil too if a purge or another move came first.
 func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 	titleID, _, err := t.index.FindTitleID(entries[0].Key.Title)
 	if err != nil {
@@ -214,6 +247,20 @@ func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 		entries[offset] = state.Epochs.LabelEntry(entry)
 	}
 	pack, encodedTable := encodeTable(model.PackName{Title: entries[0].Key.Title, ID: rand.Uint64() | 1}, titleID, entries)
+	commit := index.CommitPack{PackRecord: index.NewPackRecord(pack, entries), TierID: state.ColdTier.ID}
+	return t.storePack(ctx, state, packUpload{Pack: pack, encodedTable: encodedTable, entries: entries, commit: commit})
+}
+
+// packUpload is the content of a pack, and the command that commits it.
+type packUpload struct {
+	model.Pack
+	encodedTable []byte
+	entries      []model.Entry
+	commit       index.Command
+}
+
+// storePack uploads and commits a pack that was prepared in state. It returns nil too if a purge or another move came first.
+func (t *Tier) storePack(ctx context.Context, state *model.State, pack packUpload) error {
 	t.movingPacks.Store(pack.PackName, nil)
 	defer t.movingPacks.Delete(pack.PackName)
 	self, _ := state.FindMember(t.ID)
@@ -222,14 +269,11 @@ func (t *Tier) movePack(ctx context.Context, entries []model.Entry) error {
 		return nil
 	}
 	failpoint.PauseIfArmed(failpoint.PackBeginHook)
-	commit := index.CommitPack{PackRecord: index.NewPackRecord(pack, entries), TierID: state.ColdTier.ID}
 	timeout := minUploadTimeout + time.Duration(pack.Size)*uploadTimeoutPerByte
-	err = t.callWhileReachable(ctx, timeout, func(ctx context.Context) error {
-		return t.uploadPack(ctx, commit, encodedTable, entries)
-	})
+	err := t.callWhileReachable(ctx, timeout, func(ctx context.Context) error { return t.uploadPack(ctx, pack, state.ColdTier.ID) })
 	if err == nil {
 		failpoint.PauseIfArmed(failpoint.PackCommitHook)
-		if t.proposeCommand(ctx, commit) {
+		if t.proposeCommand(ctx, pack.commit) {
 			t.metrics.movedBytes.Add(float64(pack.Size))
 			return nil
 		}
@@ -257,34 +301,34 @@ func (t *Tier) proposeCommand(ctx context.Context, command index.Command) bool {
 }
 
 // uploadPack returns nil once the pack is durable, with the right bytes, at the location that a majority uses.
-func (t *Tier) uploadPack(ctx context.Context, commit index.CommitPack, encodedTable []byte, entries []model.Entry) error {
+func (t *Tier) uploadPack(ctx context.Context, pack packUpload, tierID uint64) error {
 	// An upload to an unmounted directory would fill the disk of its mount point.
-	if err := t.checkMarker(ctx, commit.TierID); err != nil {
+	if err := t.checkMarker(ctx, tierID); err != nil {
 		return err
 	}
 	reader, writer := io.Pipe()
 	defer context.AfterFunc(ctx, func() { _ = reader.Close() })()
 	writeResult := make(chan error, 1)
 	go func() {
-		err := t.writeObjects(ctx, writer, entries)
+		err := t.writeObjects(ctx, writer, pack.entries)
 		if err == nil && failpoint.IsActive(failpoint.CommitBeforeUpload) {
-			t.proposeCommand(ctx, commit)
+			t.proposeCommand(ctx, pack.commit)
 		}
 		failpoint.PauseIfArmed(failpoint.PackSyncHook)
 		writeResult <- err
 		_ = writer.CloseWithError(err)
 	}()
-	name := t.formatPackName(commit.PackName)
-	err := putVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(encodedTable), reader), int64(commit.Size))
+	name := t.formatPackName(pack.PackName)
+	err := putVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(pack.encodedTable), reader), int64(pack.Size))
 	_ = reader.Close()
 	if writeError := <-writeResult; writeError != nil && !errors.Is(writeError, io.ErrClosedPipe) {
 		return writeError // The store nodes have failed, and not the tier.
 	}
 	if err == nil {
-		err = t.confirmWithMajority(ctx, commit.FormatPath(), storepb.Code_OK)
+		err = t.confirmWithMajority(ctx, pack.FormatPath(), storepb.Code_OK)
 	}
 	recordResult(&t.uploadFailure, err)
-	return cmp.Or(err, t.checkMarker(ctx, commit.TierID))
+	return cmp.Or(err, t.checkMarker(ctx, tierID))
 }
 
 // putVerifiedObject is objectstore.Store.Put, and then reads the whole object back.

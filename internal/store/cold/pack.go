@@ -1,22 +1,27 @@
 package cold
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
 // A pack is a table, followed by the stored bytes of its objects in the same order.
-// The table is packMagic, and for each object its key, digest, size and attributes.
+// The table is packMagic, and for each object its key, digest, size and attributes, which include a model.Entry.Value.
 // An optional first row has the zero key, no bytes, and the title ID as its provenance. No reader looks up that key.
 const (
 	// packMagic ends with the version of the format.
 	packMagic = "playhead-pack-2\n"
 	// firstPackMagic differs only in that no attributes have an epoch, so all objects are of epoch 0.
 	firstPackMagic = "playhead-pack-1\n"
+	// A pack that starts with listMagic is only a table, which lists other packs. See index.MergePacks.
+	listMagic = "playhead-list-1\n"
 )
 
 func isPackMagic(magic []byte) bool {
@@ -32,8 +37,28 @@ type tableRow struct {
 	offset int
 }
 
-// table is the decoded table of a pack.
-type table map[segment.Key]tableRow
+// table is the verified table of a pack. It keeps the rows encoded, which takes a third of the memory.
+type table struct {
+	pack    model.Pack
+	encoded []byte
+	// rows is in key order.
+	rows []rowOffsets
+	// listedPacks is set instead of rows if the pack is a list.
+	listedPacks []index.PackRecord
+}
+
+type rowOffsets struct{ inTable, inPack uint32 }
+
+func (t *table) findRow(key segment.Key) (row tableRow, isFound bool) {
+	position, isFound := slices.BinarySearchFunc(t.rows, key.AppendTo(nil), func(row rowOffsets, encodedKey []byte) int {
+		return bytes.Compare(t.encoded[row.inTable:][:segment.KeySize], encodedKey)
+	})
+	if isFound {
+		row.offset = int(t.rows[position].inPack)
+		row.entry = readRow(codec.NewDecoder(t.encoded[t.rows[position].inTable:]), &t.pack, row.offset)
+	}
+	return row, isFound
+}
 
 func appendRow(buffer []byte, entry model.Entry) []byte {
 	buffer = binary.AppendUvarint(append(entry.Key.AppendTo(buffer), entry.Digest[:]...), uint64(entry.Size))
@@ -73,27 +98,31 @@ func encodeTable(name model.PackName, titleID string, entries []model.Entry) (mo
 	for _, entry := range entries {
 		encoded, dataBytes = appendRow(encoded, entry), dataBytes+getDataSize(entry)
 	}
-	return model.Pack{
-		PackName: name, Size: len(encoded) + dataBytes, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded),
-	}, encoded
+	return describePack(name, encoded, dataBytes), encoded
 }
 
-// decodeTable reverses encodeTable.
-func decodeTable(pack model.Pack, encoded []byte) (table, error) {
+func describePack(name model.PackName, encodedTable []byte, dataBytes int) model.Pack {
+	return model.Pack{
+		PackName: name, Size: len(encodedTable) + dataBytes, TableSize: len(encodedTable), TableDigest: segment.ComputeDigest(encodedTable),
+	}
+}
+
+// decodeTable reverses encodeTable, or the encoding of a list. The result aliases encoded.
+func decodeTable(pack model.Pack, encoded []byte) (*table, error) {
 	if segment.ComputeDigest(encoded) != pack.TableDigest {
 		return nil, fmt.Errorf("%w: its table does not match digest %s", ErrDamaged, pack.TableDigest)
 	}
-	input := codec.NewDecoder(encoded)
-	if magic := input.ReadFixed(len(packMagic)); !isPackMagic(magic) {
+	input, decoded := codec.NewDecoder(encoded), &table{pack: pack, encoded: encoded}
+	if magic := input.ReadFixed(len(packMagic)); string(magic) == listMagic {
+		decoded.listedPacks = index.ReadPackList(input, pack.Title)
+	} else if !isPackMagic(magic) {
 		return nil, fmt.Errorf("the pack starts with %q, expected %q", magic, packMagic)
 	}
-	rows := table{}
 	for offset := pack.TableSize; input.Len() > 0; {
-		entry := readRow(input, &pack, offset)
-		rows[entry.Key] = tableRow{entry: entry, offset: offset}
-		offset += getDataSize(entry)
+		decoded.rows = append(decoded.rows, rowOffsets{inTable: uint32(len(encoded) - input.Len()), inPack: uint32(offset)})
+		offset += getDataSize(readRow(input, &pack, offset))
 	}
-	return rows, input.Finish("pack table")
+	return decoded, input.Finish("pack table")
 }
 
 // splitEntries divides entries into groups, each of which ends once it has dataBytes of objects or tableBytes of rows.

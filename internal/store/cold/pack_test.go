@@ -21,13 +21,19 @@ var encodedTestRows = slices.Concat(
 	make([]byte, 21), []byte{1, 7}, make([]byte, 31), []byte{0xac, 2, 1},
 	make([]byte, 21), []byte{2}, make([]byte, 32), []byte{5, 2, 1, 'p'})
 
+func findTestRow(t *testing.T, decoded *table, key segment.Key) tableRow {
+	row, isFound := decoded.findRow(key)
+	require.True(t, isFound)
+	return row
+}
+
 func TestTableOfFormat1HoldsObjectsOfEpoch0(t *testing.T) {
 	encoded := slices.Concat([]byte("playhead-pack-1\n"), encodedTestRows)
 	pack := model.Pack{Size: len(encoded) + 305, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded)}
 	rows, err := decodeTable(pack, encoded)
 	require.NoError(t, err)
 	for _, expected := range testEntries {
-		actual := rows[expected.Key].entry
+		actual := findTestRow(t, rows, expected.Key).entry
 		actual.Pack, actual.Revision = nil, 0
 		require.Equal(t, expected, actual)
 	}
@@ -40,9 +46,9 @@ func TestTableHasFormat2(t *testing.T) {
 		make([]byte, 21), []byte{3}, make([]byte, 32), []byte{0, 4, 0xac, 2}), encoded)
 	rows, err := decodeTable(pack, encoded)
 	require.NoError(t, err)
-	require.Equal(t, pack.Size-5, rows[testEntries[1].Key].offset)
-	require.True(t, rows[testEntries[0].Key].entry.IsSealed)
-	require.Equal(t, restored.Epochs, rows[restored.Key].entry.Epochs)
+	require.Equal(t, pack.Size-5, findTestRow(t, rows, testEntries[1].Key).offset)
+	require.True(t, findTestRow(t, rows, testEntries[0].Key).entry.IsSealed)
+	require.Equal(t, restored.Epochs, findTestRow(t, rows, restored.Key).entry.Epochs)
 
 	laterFormat := bytes.Replace(encoded, []byte("pack-2"), []byte("pack-3"), 1)
 	_, err = decodeTable(pack, laterFormat)
@@ -58,7 +64,7 @@ func TestTitleIDIsAnEmptyRow(t *testing.T) {
 	pack, encoded := encodeTable(model.PackName{}, id, testEntries)
 	rows, err := decodeTable(pack, encoded)
 	require.NoError(t, err)
-	require.Equal(t, pack.TableSize, rows[testEntries[0].Key].offset)
+	require.Equal(t, pack.TableSize, findTestRow(t, rows, testEntries[0].Key).offset)
 	require.Equal(t, id, decodeTitleID(encoded[:min(len(encoded), maxTitleRowEnd)], segment.HashTitle(id)))
 	require.Empty(t, decodeTitleID(encoded, segment.HashTitle("another title")))
 	require.Empty(t, decodeTitleID(encoded[:100], segment.HashTitle(id)))
@@ -69,8 +75,10 @@ func FuzzDecodeTable(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		pack := model.Pack{Size: len(encoded) + 305, TableSize: len(encoded), TableDigest: segment.ComputeDigest(encoded)}
-		rows, _ := decodeTable(pack, encoded)
-		for _, row := range rows {
+		decoded, err := decodeTable(pack, encoded)
+		for offset := 0; err == nil && offset < len(decoded.rows); offset++ {
+			key, _ := segment.DecodeKey(encoded[decoded.rows[offset].inTable:][:segment.KeySize])
+			row, _ := decoded.findRow(key)
 			require.LessOrEqual(t, row.offset+getDataSize(row.entry), pack.Size)
 		}
 	})

@@ -2,15 +2,14 @@ package cold
 
 import (
 	"cmp"
-	"context"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
+	"github.com/dimora/playhead/internal/store/data/erasure"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
+	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -18,8 +17,8 @@ const (
 	// Moves start below minFreePercent, which is far from the first watermark, and free marginPercent more.
 	minFreePercent = 30
 	marginPercent  = 5
-	// planBatchLength is the number of titles after which a scan drops those that the plan cannot need.
-	planBatchLength = 1 << 16
+	// maxPlanLength bounds the time of a plan, in titles.
+	maxPlanLength = 1 << 14
 )
 
 // shortage describes the disk use of one node.
@@ -57,100 +56,85 @@ func (t *Tier) listShortages(policy *storepb.RetentionPolicy) (shortages []short
 
 // candidate is a title version that has objects to move.
 type candidate struct {
-	title segment.TitleVersion
-	// watchedAt is a Unix time.
-	watchedAt, shardBytes int64
-	isPinned              bool
-	includesMetadata      bool
-	// endsShortage is set for the last title of a plan that covers the excess.
-	endsShortage bool
+	index.Title
+	isPinned, includesMetadata bool
 }
 
-func (c candidate) includesEntry(entry model.Entry) bool {
-	return c.includesMetadata || entry.Key.Track.Kind() != segment.KindMetadata
+// newCandidate excludes the metadata of key records, which have no title ID and always stay on the nodes.
+func newCandidate(title index.Title, pins admin.PinSet, movesMetadata bool) candidate {
+	return candidate{Title: title, isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: movesMetadata && title.ID != ""}
 }
 
-func (c candidate) getRank() int64 {
-	if c.isPinned {
-		return c.watchedAt + math.MaxInt64/2
+func selectOrder(movesMetadata bool) index.Order {
+	if movesMetadata {
+		return index.OrderUnpacked
 	}
-	return c.watchedAt
+	return index.OrderUnpackedSegments
 }
 
-// selectCandidates returns the longest unwatched of candidates that cover excessBytes. Pinned titles come last.
-func selectCandidates(candidates []candidate, excessBytes int64) []candidate {
-	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getRank(), right.getRank()) })
-	count := 0
-	for ; count < len(candidates) && excessBytes > 0; count++ {
-		excessBytes -= candidates[count].shardBytes
-		candidates[count].endsShortage = excessBytes <= 0
-	}
-	return candidates[:count]
-}
-
-// titleUsage is the size of the shards of one title version on one node.
-type titleUsage struct {
-	title                       segment.TitleVersion
+// nodeUsage is the disk space of some entries on one node.
+type nodeUsage struct {
 	segmentBytes, metadataBytes int64
 	// maxAllocatedBytes bounds the disk space of both.
 	maxAllocatedBytes int64
 }
 
-// planMoves returns the titles that end the shortage. All nodes derive about the same plan.
-//
-// Manifests and source indexes stay on the nodes, so playlists and new encodes need no cold tier,
-// unless the previous plan found that they take half of the capacity. Key records have no title ID, and always stay.
-func (m *mover) planMoves(ctx context.Context, policy *storepb.RetentionPolicy, worst shortage) ([]candidate, error) {
-	var candidates []candidate
-	pins, titleCount, metadataBytes, maxAllocatedBytes := admin.NewPinSet(policy), 0, int64(0), int64(0)
-	err := m.visitTitleUsages(ctx, worst.node, func(usage titleUsage) error {
-		maxAllocatedBytes += usage.maxAllocatedBytes
-		if metadataBytes += usage.metadataBytes; usage.segmentBytes == 0 && !m.movesMetadata[worst.node] {
-			return nil
+func measureNodeUsage(usage model.Usage, node model.NodeID) (measured nodeUsage) {
+	for group := range usage.ListGroups() {
+		byteCount, allocatedBytes := group.GetValueBytes(), group.GetValueBytes()
+		if group.Nodes.Contains(node) {
+			record := shardlog.Record{Size: erasure.GetShardSize(group.Size, group.DataShardCount)}
+			byteCount, allocatedBytes = group.Count*int64(record.Size), group.Count*record.GetMaxAllocatedBytes()
 		}
-		title, err := m.index.GetTitle(usage.title)
-		added := candidate{
-			title: usage.title, watchedAt: title.WatchedAt.Unix(), shardBytes: usage.segmentBytes,
-			isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: m.movesMetadata[worst.node] && title.ID != "",
+		if measured.maxAllocatedBytes += allocatedBytes; group.IsMetadata {
+			measured.metadataBytes += allocatedBytes
+		} else {
+			measured.segmentBytes += byteCount
 		}
-		if added.includesMetadata {
-			added.shardBytes += usage.metadataBytes
-		}
-		if added.shardBytes > 0 {
-			candidates = append(candidates, added)
-		}
-		if titleCount++; titleCount%planBatchLength == 0 {
-			candidates = selectCandidates(candidates, worst.excessBytes)
-		}
-		return err
-	})
-	m.movesMetadata[worst.node] = 2*metadataBytes > worst.capacityBytes
-	// The node's report can still include the shards of the latest packs, for which no further title must move.
-	if m.observePacks(); !worst.isUrgent && time.Since(m.lastPackTime) < maxReportAge {
-		worst.excessBytes = min(worst.excessBytes, maxAllocatedBytes-worst.targetBytes)
 	}
-	return selectCandidates(candidates, worst.excessBytes), err
+	return measured
 }
 
-// visitTitleUsages passes to visit the usage on node of each title version that has unpacked entries.
-func (t *Tier) visitTitleUsages(ctx context.Context, node model.NodeID, visit func(titleUsage) error) error {
-	var usage titleUsage
-	for entry, err := range t.index.ScanEntries(segment.Key{}) {
-		if err == nil && entry.Key.Title != usage.title {
-			err, usage = cmp.Or(ctx.Err(), visit(usage)), titleUsage{title: entry.Key.Title}
-		}
-		if err != nil {
-			return err
-		}
-		record, isHeld := shardlog.FindRecord(entry, node)
-		if isHeld {
-			usage.maxAllocatedBytes += record.GetMaxAllocatedBytes()
-		}
-		if entry.Key.Track.Kind() == segment.KindMetadata {
-			usage.metadataBytes += record.GetMaxAllocatedBytes()
-		} else {
-			usage.segmentBytes += int64(record.Size)
+// planMoves returns the longest unwatched titles that cover the excess, pinned ones last, and whether they do.
+// All nodes derive about the same plan.
+//
+// Manifests and source indexes stay on the nodes, so playlists and new encodes need no cold tier,
+// unless they take half of the capacity.
+func (m *mover) planMoves(policy *storepb.RetentionPolicy, worst shortage) (planned []candidate, endsShortage bool, _ error) {
+	total, pins, excessBytes := measureNodeUsage(m.index.GetUsage(), worst.node), admin.NewPinSet(policy), worst.excessBytes
+	movesMetadata := 2*total.metadataBytes > worst.capacityBytes
+	// The node's report can still include the shards of the latest packs, for which no further title must move.
+	if m.observePacks(); !worst.isUrgent && time.Since(m.lastPackTime) < maxReportAge {
+		excessBytes = min(excessBytes, total.maxAllocatedBytes-worst.targetBytes)
+	}
+	if total.segmentBytes == 0 && !movesMetadata {
+		return nil, false, nil
+	}
+	for _, selectsPinned := range [...]bool{false, true} {
+		for title, err := range m.index.ScanOrder(selectOrder(movesMetadata), index.Title{}) {
+			found := newCandidate(title, pins, movesMetadata)
+			if err != nil || excessBytes <= 0 || len(planned) == maxPlanLength {
+				return planned, excessBytes <= 0, err
+			} else if found.isPinned != selectsPinned {
+				continue
+			}
+			byteCount, err := m.measureCandidate(found, worst.node)
+			if err != nil {
+				return nil, false, err
+			} else if byteCount > 0 {
+				planned, excessBytes = append(planned, found), excessBytes-byteCount
+			}
 		}
 	}
-	return visit(usage)
+	return planned, excessBytes <= 0, nil
+}
+
+// measureCandidate returns the disk space that its move frees on node.
+func (t *Tier) measureCandidate(found candidate, node model.NodeID) (int64, error) {
+	totals, err := t.index.GetTotals(found.TitleVersion)
+	usage := measureNodeUsage(totals.Usage, node)
+	if found.includesMetadata {
+		return usage.segmentBytes + usage.metadataBytes, err
+	}
+	return usage.segmentBytes, err
 }

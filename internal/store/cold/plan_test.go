@@ -34,12 +34,12 @@ func TestPlanCoversTheExcessWithTheLongestUnwatchedTitles(t *testing.T) {
 
 	expectedOrder := []string{"old", "recent", "watched", "pinned"}
 	for count := 1; count <= len(expectedOrder); count++ {
-		candidates, err := newMover(&Tier{index: opened}).planMoves(t.Context(),
+		candidates, _, err := newMover(&Tier{index: opened}).planMoves(
 			&storepb.RetentionPolicy{PinnedIds: []string{"pinned"}}, shortage{node: 1, excessBytes: int64(count) * segmentBytes})
 		require.NoError(t, err)
 		var plannedIDs []string
 		for _, planned := range candidates {
-			plannedIDs = append(plannedIDs, titleIDs[planned.title])
+			plannedIDs = append(plannedIDs, titleIDs[planned.TitleVersion])
 		}
 		require.Equal(t, expectedOrder[:count], plannedIDs)
 	}

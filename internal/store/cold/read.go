@@ -17,20 +17,26 @@ import (
 const (
 	// maxConcurrentReads fills a link of 10 Gbit/s with 750 KB segments at 75 ms each.
 	maxConcurrentReads = 128
-	maxCachedRows      = 100_000
-	readTimeout        = 6 * time.Second
+	// maxCachedTableBytes holds the rows of about a million objects.
+	maxCachedTableBytes = 128 << 20
+	// recordBytes is about the memory of a table without its rows, and of each pack that it lists.
+	recordBytes = 256
+	readTimeout = 6 * time.Second
 )
 
 // ErrDamaged means that the tier is reachable, and lacks bytes of a pack.
 var ErrDamaged = errors.New("the pack is damaged")
 
-func newTableCache() *otter.Cache[model.Pack, table] {
-	return otter.Must(&otter.Options[model.Pack, table]{
-		MaximumWeight: maxCachedRows, Weigher: func(_ model.Pack, rows table) uint32 { return uint32(len(rows)) },
+func newTableCache() *otter.Cache[model.Pack, *table] {
+	return otter.Must(&otter.Options[model.Pack, *table]{
+		MaximumWeight: maxCachedTableBytes,
+		Weigher: func(_ model.Pack, decoded *table) uint32 {
+			return uint32(len(decoded.encoded) + 8*cap(decoded.rows) + recordBytes*(1+len(decoded.listedPacks)))
+		},
 	})
 }
 
-// CompleteEntry returns a packed entry with the fields from the table of its pack.
+// CompleteEntry returns a packed entry with the fields from the table of its pack. Its Pack is not a list.
 func (t *Tier) CompleteEntry(ctx context.Context, packed model.Entry) (complete model.Entry, err error) {
 	err = t.readPack(ctx, packed, false, func(_ context.Context, row tableRow) error {
 		complete = row.entry
@@ -48,7 +54,7 @@ func (t *Tier) ReadObject(
 		if complete, data = row.entry, row.entry.Value; data != nil {
 			return nil // The digest of the table covers it.
 		}
-		if data, err = t.readRange(ctx, packed.Pack.PackName, row.offset, complete.Size); err == nil &&
+		if data, err = t.readRange(ctx, complete.Pack.PackName, row.offset, complete.Size); err == nil &&
 			segment.ComputeDigest(data) != complete.Digest {
 			return fmt.Errorf("%w: %s does not match digest %s", ErrDamaged, packed.Key, complete.Digest)
 		}
@@ -73,7 +79,7 @@ func (t *Tier) readPack(
 			return err
 		}
 		defer t.concurrentReads.Release(1)
-		row, err := t.findRow(ctx, packed, skipsCache)
+		row, err := t.findRow(ctx, &packed, skipsCache)
 		if err == nil {
 			err = useRow(ctx, row)
 		}
@@ -94,21 +100,34 @@ func (t *Tier) readPack(
 	return err
 }
 
-func (t *Tier) findRow(ctx context.Context, packed model.Entry, skipsCache bool) (row tableRow, err error) {
-	var rows table
+// findRow follows lists, and leaves in packed.Pack the last pack that it has tried to read.
+func (t *Tier) findRow(ctx context.Context, packed *model.Entry, skipsCache bool) (tableRow, error) {
+	loadTable := t.loadTable
 	if skipsCache {
-		rows, err = t.readTable(ctx, *packed.Pack)
-	} else {
-		rows, err = t.tables.Get(ctx, *packed.Pack, otter.LoaderFunc[model.Pack, table](t.readTable))
+		loadTable = t.readTable
 	}
-	row, isFound := rows[packed.Key]
-	if err == nil && !isFound {
+	decoded, err := loadTable(ctx, *packed.Pack)
+	if err != nil {
+		return tableRow{}, err
+	}
+	for _, listed := range decoded.listedPacks {
+		if listed.ContainsKey(packed.Key) {
+			packed.Pack = new(listed.Pack)
+			return t.findRow(ctx, packed, skipsCache)
+		}
+	}
+	row, isFound := decoded.findRow(packed.Key)
+	if !isFound {
 		err = fmt.Errorf("pack %016x does not hold %s", packed.Pack.ID, packed.Key)
 	}
 	return row, err
 }
 
-func (t *Tier) readTable(ctx context.Context, pack model.Pack) (table, error) {
+func (t *Tier) loadTable(ctx context.Context, pack model.Pack) (*table, error) {
+	return t.tables.Get(ctx, pack, otter.LoaderFunc[model.Pack, *table](t.readTable))
+}
+
+func (t *Tier) readTable(ctx context.Context, pack model.Pack) (*table, error) {
 	encoded, err := t.readRange(ctx, pack.PackName, 0, pack.TableSize)
 	if err != nil {
 		return nil, err
@@ -132,5 +151,5 @@ func (t *Tier) isMissingOrTruncated(ctx context.Context, pack model.Pack) (isInc
 // isReferenced is false for the entry of a reader that a purge has overtaken.
 func (t *Tier) isReferenced(packed model.Entry) bool {
 	current, _ := t.index.Lookup(packed.Key)
-	return current.Pack != nil && *current.Pack == *packed.Pack
+	return current.Pack != nil
 }

@@ -65,8 +65,8 @@ func recordResult(failure *atomic.Pointer[error], err error) {
 }
 
 type metrics struct {
-	movedBytes, moveFailures, readBytes, readFailures prometheus.Counter
-	readSeconds                                       prometheus.Histogram
+	movedBytes, moveFailures, merges, readBytes, readFailures prometheus.Counter
+	readSeconds                                               prometheus.Histogram
 }
 
 func (t *Tier) registerMetrics() {
@@ -77,6 +77,7 @@ func (t *Tier) registerMetrics() {
 	t.metrics = metrics{
 		movedBytes:   newCounter("moved_bytes_total", "Bytes of the packs that this node has committed."),
 		moveFailures: newCounter("move_failures_total", "Uploads of packs that failed."),
+		merges:       newCounter("merges_total", "Merges of a title's packs that this node has begun."),
 		readBytes:    newCounter("read_bytes_total", "Segment bytes read from the cold tier."),
 		readFailures: newCounter("read_failures_total", "Reads from the cold tier that failed."),
 		readSeconds: factory.NewHistogram(prometheus.HistogramOpts{

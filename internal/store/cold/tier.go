@@ -63,9 +63,15 @@ type Config struct {
 	Exchange         *transport.Server
 	// RecordWatchedTitles commits the current time for each title that is watched on this node.
 	RecordWatchedTitles func(context.Context) error
+	// MarkWatched schedules the commit of the current time for a title.
+	MarkWatched         func(segment.TitleVersion)
 	LoadRetentionPolicy func() (*storepb.RetentionPolicy, error)
-	Logger              *slog.Logger
-	Metrics             prometheus.Registerer
+	// MaxUnwatchedAge is the time without a watch after which a title's segments move. 0 means no limit.
+	MaxUnwatchedAge time.Duration
+	// MaxEntryCount limits the unpacked entries of segments, and separately those of metadata. 0 means no limit.
+	MaxEntryCount int64
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Tier is one node's access to the cold tier. It is safe for concurrent use.
@@ -73,7 +79,7 @@ type Tier struct {
 	Config
 	index           *index.Index
 	objects         objectstore.Store
-	tables          *otter.Cache[model.Pack, table]
+	tables          *otter.Cache[model.Pack, *table]
 	concurrentReads *semaphore.Weighted
 	metrics         metrics
 
@@ -84,8 +90,10 @@ type Tier struct {
 	locationFailure atomic.Pointer[error]
 	// expectsMarker is storepb.ColdTierState.ExpectsMarker.
 	expectsMarker atomic.Bool
-	damage        damageQueue
-	failedReads   failedReads
+	// hasFailedLimitMove is set from a failed move of the bufferLimiter until its next round without a failure.
+	hasFailedLimitMove atomic.Bool
+	damage             damageQueue
+	failedReads        failedReads
 	// movingPacks is the set of the model.PackName values whose moves are in progress.
 	movingPacks sync.Map
 	// keptPacks is the set of the model.PackName values for which model.KeptPackMessage was logged.
@@ -169,6 +177,10 @@ func (t *Tier) Run(ctx context.Context) {
 		t.runRounds(ctx, "could not compare the locations of the cold tier", newLocationChecker(t).compareLocations)
 	})
 	tasks.Go(func() { t.runRounds(ctx, "could not move segments to the cold tier", newMover(t).moveExcess) })
+	tasks.Go(func() {
+		t.runRounds(ctx, "could not move segments to the cold tier", newBufferLimiter(t).enforceLimits)
+	})
+	tasks.Go(func() { t.runRounds(ctx, "could not merge packs in the cold tier", t.mergeDuePacks) })
 	tasks.Go(func() { t.runRounds(ctx, "could not delete packs from the cold tier", t.deleteAbortedPacks) })
 	tasks.Go(func() { t.runLostPackDeletions(ctx) })
 	tasks.Go(func() { t.runDamageChecks(ctx) })

@@ -9,8 +9,8 @@ import (
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
-// maxTableBytes bounds the allocation for a Pack that arrives in a request.
-const maxTableBytes = 1 << 20
+// MaxTableBytes bounds the allocation for a Pack that arrives in a request. No command can hold a larger TableSize.
+const MaxTableBytes = 1 << 20
 
 // KeptPackMessage is logged for each complete pack that the index forgets without deleting it.
 const KeptPackMessage = "keeping an uncommitted pack until its title is purged"
@@ -63,7 +63,7 @@ func (p *Pack) AppendValue(buffer []byte) []byte {
 // ReadPackValue reverses Pack.AppendValue.
 func ReadPackValue(input *codec.Decoder, name PackName) Pack {
 	return Pack{
-		PackName: name, Size: int(input.ReadUint32()), TableSize: int(input.ReadAtMost(maxTableBytes)), TableDigest: input.ReadDigest(),
+		PackName: name, Size: int(input.ReadUint32()), TableSize: int(input.ReadAtMost(MaxTableBytes)), TableDigest: input.ReadDigest(),
 	}
 }
 
@@ -71,7 +71,7 @@ func ReadPackValue(input *codec.Decoder, name PackName) Pack {
 type ColdTierState struct {
 	// ID is random, and names the marker object of the tier. It is 0 if the store has none.
 	ID uint64
-	// EntryCount is part of State.EntryCount.
+	// EntryCount is part of State.EntryCount. PackCount and PackBytes include the packs that have been merged, and their lists.
 	PackCount, EntryCount, PackBytes uint64
 	// PendingCount is the number of packs that await their commit or their deletion.
 	PendingCount uint64

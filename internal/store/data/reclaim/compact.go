@@ -1,7 +1,10 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -19,10 +22,50 @@ const (
 	copyBatchLength    = 128
 )
 
-// copyRecords writes records again, densely, and commits their new addresses. It returns the
-// files that may hold unreferenced records as a result. A record that it cannot copy stays valid.
-func (c Config) copyRecords(ctx context.Context, records []shardlog.Record) map[shardlog.FileID]bool {
-	files := map[shardlog.FileID]bool{}
+// listWastefulFilesLocked returns the files in which the freed records of shared blocks take an eighth of the space.
+func (r *Reclaimer) listWastefulFilesLocked() (files []shardlog.FileID) {
+	for id, file := range r.files {
+		if file.wasteBytes > 0 && file.wasteBytes >= r.Log.GetExtent(id).AllocatedBytes/8 {
+			files = append(files, id)
+		}
+	}
+	return files
+}
+
+// compactFiles writes the records of shardlog.FindSparseRecords again, densely. The old ones become index.FreedShards.
+func (r *Reclaimer) compactFiles(ctx context.Context) error {
+	r.mutex.Lock()
+	files := r.listWastefulFilesLocked()
+	r.mutex.Unlock()
+	limiter := newRecordLimiter()
+	for _, id := range files {
+		r.mutex.Lock()
+		file := r.getFileLocked(id)
+		wasteBytes := file.wasteBytes
+		r.mutex.Unlock()
+		var live []shardlog.Record
+		extent := r.Log.GetExtent(id)
+		scanError := r.Log.VisitRecords(extent, func(record shardlog.Record) error {
+			isReferenced, err := r.isReferenced(record)
+			if isReferenced {
+				live = append(live, record)
+			}
+			return cmp.Or(err, limiter.Wait(ctx))
+		})
+		if err := cmp.Or(r.copyRecords(ctx, shardlog.FindSparseRecords(extent, live)), ctx.Err()); err != nil {
+			return err
+		} else if !errors.Is(scanError, fs.ErrNotExist) && scanError != nil {
+			r.Logger.Warn("could not compact a shard file", "error", scanError)
+		}
+		r.mutex.Lock()
+		file.wasteBytes = max(file.wasteBytes-wasteBytes, 0)
+		r.mutex.Unlock()
+	}
+	return nil
+}
+
+// copyRecords appends records again, and commits their new addresses. A record that it cannot copy stays valid.
+func (c Config) copyRecords(ctx context.Context, records []shardlog.Record) error {
 	limiter := rate.NewLimiter(maxCopiesPerSecond, copyBatchLength)
 	for batch := range slices.Chunk(records, copyBatchLength) {
 		if limiter.WaitN(ctx, len(batch)) != nil || !c.Consensus.GetStatus().CanWrite ||
@@ -30,17 +73,16 @@ func (c Config) copyRecords(ctx context.Context, records []shardlog.Record) map[
 			break
 		}
 		var commands []index.Command
-		for offset, command := range c.appendCopies(batch) {
+		for _, command := range c.appendCopies(batch) {
 			if len(command.Upload.Receipts) > 0 {
 				commands = append(commands, command)
-				files[batch[offset].Address.GetFile()], files[shardlog.Address(command.Upload.Receipts[0].Address).GetFile()] = true, true
 			}
 		}
 		if _, err := c.Consensus.Propose(ctx, commands...); err != nil {
-			break
+			return err
 		}
 	}
-	return files
+	return nil
 }
 
 // appendCopies returns the command that commits the copy of each of records, or a zero command if it has none.

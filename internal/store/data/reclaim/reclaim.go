@@ -1,18 +1,19 @@
 // Package reclaim frees the disk space of shards that no index entry references:
-// those of purged titles, replaced placements and uploads that never committed.
+// those of purged titles, packed objects, replaced placements and uploads that never committed.
+//
+// It knows each such record by its address, from index.FreedShards or from the append that no commit has followed. A
+// file is scanned only where that knowledge is lost: beyond the saved progress after a crash, or after damage.
 package reclaim
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/metadata/index"
@@ -21,98 +22,184 @@ import (
 )
 
 const (
-	// maxRecordsPerSecond limits header reads and index lookups to about a third of a core.
-	maxRecordsPerSecond = 30_000
-	pollInterval        = 50 * time.Millisecond
-	// New records are checked for uploads that never committed after each orphanCheckFactor upload timeouts.
-	orphanCheckFactor = 10
+	pollInterval  = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
 )
-
-var errFileFailure = errors.New("cannot erase unreferenced shards")
 
 // Config configures a Reclaimer.
 type Config struct {
 	ID        model.NodeID
 	Consensus *consensus.Node
 	Log       *shardlog.Log
-	// UploadTimeout is the time that an upload has to commit before a round aborts
-	// it. Safety does not depend on it: an aborted upload is written again.
+	// ProgressPath names the file that records which parts of the log hold no unreferenced shards.
+	ProgressPath string
+	// UploadTimeout is the least time that an upload has to commit before it is
+	// aborted. Safety does not depend on it: an aborted upload is written again.
 	UploadTimeout time.Duration
 	Logger        *slog.Logger
 }
 
-// runRound cannot race a publish. The extents fix the set of records. It commits an abort
-// of every upload that could hold a receipt for one of them, and only then asks
-// the index which records are referenced. No later command can add a reference.
-// It passes to onSparse the result of shardlog.FindSparseRecords for each file.
-func (c Config) runRound(
-	ctx context.Context, extents []shardlog.Extent, onSparse func([]shardlog.Record),
-) (failed []shardlog.Extent, err error) {
-	abort := index.AbortUploads{BeforeIndex: c.Consensus.GetIndex().GetState().AppliedIndex + 1}
-	if err := wait.Sleep(ctx, c.UploadTimeout); err != nil {
-		return extents, err
-	}
-	if _, err := c.Consensus.Propose(ctx, abort); err != nil {
-		return extents, err
-	}
-	if abortIndex := c.Consensus.GetIndex().GetState().AbortIndex; abortIndex < abort.BeforeIndex {
-		return extents, fmt.Errorf("the local abort index is %d, expected at least %d", abortIndex, abort.BeforeIndex)
-	}
-	limiter := rate.NewLimiter(maxRecordsPerSecond, maxRecordsPerSecond/100)
-	for _, extent := range extents {
-		var live []shardlog.Record
-		reclaimError := c.Log.Reclaim(extent, func(record shardlog.Record) (bool, error) {
-			if err := limiter.Wait(ctx); err != nil {
-				return false, err
-			}
-			isReferenced, err := c.isReferenced(record)
-			if isReferenced {
-				live = append(live, record)
-			}
-			return isReferenced, err
-		})
-		if reclaimError != nil {
-			failed, err = append(failed, extent), reclaimError
-		} else {
-			onSparse(shardlog.FindSparseRecords(extent, live))
-		}
-	}
-	if err == nil || ctx.Err() != nil {
-		return failed, err
-	}
-	c.Logger.Warn("could not scan shard files, so the index decides what they keep", "file_count", len(failed), "error", err)
-	return c.reclaimByIndex(ctx, limiter, failed)
+// Reclaimer frees the unreferenced shards of one node. It is safe for concurrent use.
+type Reclaimer struct {
+	Config
+	index          *index.Index
+	hasFreedShards wait.Signal
+	// position is the latest state of the index that the freed records and the scans may depend on. It belongs to followIndex.
+	position model.Position
+	// syncMutex is held from the reset of fileState.needsSync until the sync has completed.
+	syncMutex sync.Mutex
+
+	mutex sync.Mutex
+	// freedIndex is the log index through which each index.FreedShards is freed or is a suspect. dueIndex is that of the latest one.
+	freedIndex, dueIndex uint64
+	// isFollowing is set once the loaded freedIndex has been compared with the index.
+	isFollowing bool
+	suspects    map[shardlog.Address]*suspect
+	files       map[shardlog.FileID]*fileState
+	// lastSequence is that of the latest suspect. A caller of WaitReclaimed waits for those through awaitedSequence.
+	lastSequence, awaitedSequence uint64
+	lacksSpace                    bool
+	// fileFailure is the error of the latest scan, if a file has caused it.
+	fileFailure error
 }
 
-// reclaimByIndex reads no shard file. It scans the whole index for the records that extents must keep.
-func (c Config) reclaimByIndex(
-	ctx context.Context, limiter *rate.Limiter, extents []shardlog.Extent,
-) (failed []shardlog.Extent, err error) {
-	live := map[shardlog.FileID][]shardlog.Record{}
-	for _, extent := range extents {
-		live[extent.File] = []shardlog.Record{}
-	}
-	for entry, err := range c.Consensus.GetIndex().ScanEntries(segment.Key{}) {
-		if err := cmp.Or(err, limiter.Wait(ctx)); err != nil {
-			return extents, err
-		}
-		if record, isHolder := shardlog.FindRecord(entry, c.ID); isHolder && live[record.Address.GetFile()] != nil {
-			live[record.Address.GetFile()] = append(live[record.Address.GetFile()], record)
-		}
-	}
-	for _, extent := range extents {
-		if reclaimError := c.Log.ReclaimExcept(extent, live[extent.File]); reclaimError != nil {
-			failed, err = append(failed, extent), fmt.Errorf("%w: %w", errFileFailure, reclaimError)
-		}
-	}
-	return failed, err
+type fileState struct {
+	// isOwn means that this process has appended to the file.
+	isOwn bool
+	// observed is the extent at the latest call of observeFiles.
+	observed shardlog.Extent
+	// scan is nil unless a part of the file may hold unreferenced records that are no suspects.
+	scan *fileScan
+	// wasteBytes sums the result of shardlog.Log.FreeRecord since the last compaction.
+	wasteBytes int64
+	needsSync  bool
 }
 
-func (c Config) isReferenced(record shardlog.Record) (bool, error) {
-	entry, err := c.Consensus.GetIndex().Lookup(record.Key)
-	if errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrRetired) {
-		return false, nil
+// New returns a Reclaimer that observes the appends of config.Log, and frees nothing until Run is called.
+func New(config Config) *Reclaimer {
+	r := &Reclaimer{
+		Config: config, index: config.Consensus.GetIndex(), hasFreedShards: wait.NewSignal(),
+		suspects: map[shardlog.Address]*suspect{}, files: map[shardlog.FileID]*fileState{},
 	}
-	referenced, isHolder := shardlog.FindRecord(entry, c.ID)
-	return isHolder && referenced.Address == record.Address, err
+	r.loadProgress()
+	config.Log.OnAppend = func(record shardlog.Record) { r.addSuspect(record, true) }
+	return r
+}
+
+// Run frees shards until ctx is done.
+func (r *Reclaimer) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.runRounds(ctx, newSweeper(r).sweepDueRecords) })
+	tasks.Go(func() { r.runRounds(ctx, r.compactFiles) })
+	r.followIndex(ctx)
+	tasks.Wait()
+}
+
+// runRounds calls runRound while the node can commit.
+func (r *Reclaimer) runRounds(ctx context.Context, runRound func(context.Context) error) {
+	for backoff := wait.NewBackoff(pollInterval, maxRetryDelay); backoff.Sleep(ctx) == nil; {
+		if !r.isCurrent() {
+			backoff.Reset()
+		} else if err := runRound(ctx); err == nil {
+			backoff.Reset()
+		} else if ctx.Err() == nil {
+			r.Logger.Warn("could not reclaim disk space", "error", err)
+		}
+	}
+}
+
+// isCurrent reports whether the index has applied the start of this process, which makes the receipts of earlier ones stale.
+func (r *Reclaimer) isCurrent() bool {
+	status := r.Consensus.GetStatus()
+	return status.Reason == "" && status.Incarnation > 0
+}
+
+// ObserveChanges must be called after each change of the index. It does not block.
+func (r *Reclaimer) ObserveChanges(changes index.Changes) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range changes.Committed {
+		r.markCommittedLocked(entry)
+	}
+	for _, replacement := range changes.Replaced {
+		r.markCommittedLocked(replacement.New)
+	}
+	if changes.HasFreedShards || changes.IsReset {
+		r.dueIndex = r.index.GetState().AppliedIndex
+		r.hasFreedShards.Notify()
+	}
+}
+
+// SetLacksSpace selects whether the shards of failed uploads are freed as soon as Config.UploadTimeout permits.
+func (r *Reclaimer) SetLacksSpace(lacksSpace bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lacksSpace = lacksSpace
+}
+
+// WaitReclaimed returns once no file holds a shard that was unreferenced at the time of the call and has not been committed
+// since, or with GetFileFailure. With includesCompaction, the blocks that those shared with live records are freed too.
+func (r *Reclaimer) WaitReclaimed(ctx context.Context, includesCompaction bool) error {
+	if includesCompaction {
+		err := cmp.Or(r.WaitReclaimed(ctx, false), r.waitUntil(ctx, func() bool { return len(r.listWastefulFilesLocked()) == 0 }))
+		if err != nil {
+			return err
+		}
+	}
+	appliedIndex := r.index.GetState().AppliedIndex
+	r.hasFreedShards.Notify()
+	if err := r.waitUntil(ctx, func() bool { return r.isFollowing && r.freedIndex >= appliedIndex }); err != nil {
+		return err
+	}
+	r.observeFiles()
+	r.mutex.Lock()
+	sequence := r.lastSequence
+	r.awaitedSequence = sequence
+	r.mutex.Unlock()
+	if err := r.waitUntil(ctx, func() bool {
+		return !r.hasPendingWorkLocked(func(candidate *suspect) bool { return candidate.sequence <= sequence })
+	}); err != nil {
+		return err
+	}
+	return r.syncFiles()
+}
+
+// waitUntil calls isDoneLocked under the mutex.
+func (r *Reclaimer) waitUntil(ctx context.Context, isDoneLocked func() bool) (err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for err == nil && !isDoneLocked() {
+		r.mutex.Unlock()
+		err = wait.Sleep(ctx, pollInterval)
+		r.mutex.Lock()
+		err = cmp.Or(err, r.fileFailure)
+	}
+	return err
+}
+
+func (r *Reclaimer) hasPendingWorkLocked(isIncluded func(*suspect) bool) bool {
+	hasScan := func(file *fileState) bool { return file.scan != nil }
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.suspects)), isIncluded) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(r.files)), hasScan)
+}
+
+// IsIdle reports whether all shards that the index has ceased to reference are freed.
+func (r *Reclaimer) IsIdle() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.freedIndex >= r.dueIndex && !r.hasPendingWorkLocked(func(candidate *suspect) bool { return !candidate.isNew })
+}
+
+// GetFileFailure returns why a shard file keeps its scan from completing, or nil.
+func (r *Reclaimer) GetFileFailure() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.fileFailure
+}
+
+func (r *Reclaimer) getFileLocked(id shardlog.FileID) *fileState {
+	if r.files[id] == nil {
+		r.files[id] = &fileState{}
+	}
+	return r.files[id]
 }

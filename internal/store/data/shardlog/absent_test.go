@@ -39,13 +39,15 @@ func TestFileThatWasAbsentKeepsItsLiveRecordsAndLosesTheOthers(t *testing.T) {
 				log = openLog(t, directory)
 				log.Close()
 			}
-			for _, err := range []error{reclaimFile(), log.FreeRecord(records[1]), log.ReclaimExcept(log.GetExtent(file), nil)} {
+			_, err := log.FreeRecord(records[1])
+			require.Equal(t, test.reopensLog, err == nil, "only a file that the log does not know needs no scan")
+			for _, err := range []error{reclaimFile(), log.ReclaimExcept(log.GetExtent(file), nil)} {
 				require.Equal(t, test.movesDirectory, err != nil, err)
 			}
 			require.NoError(t, os.RemoveAll(movedPath))
 			require.NoError(t, os.Rename(awayPath, movedPath))
 			require.NoError(t, reclaimFile())
-			_, err := log.Read(records[0])
+			_, err = log.Read(records[0])
 			require.NoError(t, err)
 			_, err = log.Read(records[1])
 			require.ErrorIs(t, err, ErrCorrupt)
@@ -96,11 +98,11 @@ func TestReclaimErasesARecordWithADamagedHeader(t *testing.T) {
 		path := log.getPath(damaged.Address.GetFile())
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		content[damaged.Address.getOffset()] ^= 1
+		content[damaged.Address.GetOffset()] ^= 1
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		reclaimAll(t, log, map[Record]bool{records[(damagedOffset+1)%3]: true, records[(damagedOffset+2)%3]: true})
 		content, err = os.ReadFile(path)
 		require.NoError(t, err)
-		require.Equal(t, make([]byte, headerSize+damaged.Size), content[damaged.Address.getOffset():damaged.getEndOffset()])
+		require.Equal(t, make([]byte, headerSize+damaged.Size), content[damaged.Address.GetOffset():damaged.getEndOffset()])
 	}
 }

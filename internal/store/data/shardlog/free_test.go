@@ -17,7 +17,10 @@ func TestFreeRecordKeepsTheOthersAndDeletesEmptyFiles(t *testing.T) {
 		records := rapid.Permutation(appendShards(t, log, sizes...)).Draw(t, "order")
 		log.Close()
 		for offset, freed := range records {
-			require.NoError(t, log.FreeRecord(freed))
+			for range 2 {
+				_, err := log.FreeRecord(freed)
+				require.NoError(t, err)
+			}
 			maxBytes := int64(2 * blockBytes * len(log.ListFiles()))
 			for _, record := range records[offset+1:] {
 				data, err := log.Read(record)
@@ -45,7 +48,7 @@ func TestOverlappingFreeAndReclaimCountEachBlockOnce(t *testing.T) {
 		for _, file := range log.ListFiles() {
 			require.NoError(t, log.Reclaim(log.GetExtent(file), func(record Record) (bool, error) {
 				if !isLive[record] {
-					frees.Go(func() error { return log.FreeRecord(record) })
+					frees.Go(func() error { _, err := log.FreeRecord(record); return err })
 				}
 				return isLive[record], nil
 			}))
@@ -55,14 +58,27 @@ func TestOverlappingFreeAndReclaimCountEachBlockOnce(t *testing.T) {
 	}
 }
 
-func TestOrphansAreFoundInAFileWhoseOtherRecordsWereFreed(t *testing.T) {
+func TestFreeRecordReportsADamagedHeaderAndErasesNothing(t *testing.T) {
 	log := openLog(t, t.TempDir())
-	for range 200 {
-		moved := appendShards(t, log, 9000)[0]
-		log.MarkCommitted(moved)
-		require.NoError(t, log.FreeRecord(moved))
-	}
-	require.Empty(t, log.TakeFilesWithOrphans())
-	orphan := appendShards(t, log, 4000)[0]
-	require.Equal(t, []FileID{orphan.Address.GetFile()}, log.TakeFilesWithOrphans())
+	record := appendShards(t, log, 9000)[0]
+	log.Close()
+	misplaced := record
+	misplaced.Address += 100
+	_, err := log.FreeRecord(misplaced)
+	require.ErrorIs(t, err, ErrCorrupt)
+	_, err = log.Read(record)
+	require.NoError(t, err)
+}
+
+func TestReclaimKeepsTheRecordsBeforeTheStartOfItsExtent(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	first, second := appendShards(t, log, 9000)[0], appendShards(t, log, 9000)[0]
+	log.Close()
+	extent := log.GetExtent(first.Address.GetFile())
+	extent.Start = second.Address.GetOffset()
+	require.NoError(t, log.Reclaim(extent, func(Record) (bool, error) { return false, nil }))
+	_, err := log.Read(first)
+	require.NoError(t, err)
+	_, err = log.Read(second)
+	require.ErrorIs(t, err, ErrCorrupt)
 }

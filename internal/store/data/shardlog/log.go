@@ -35,8 +35,6 @@ type fileState struct {
 	allocatedBytes int64
 	// isOpen is set while a writer may append to the file.
 	isOpen bool
-	// uncommittedBytes is the size of the records appended since the last TakeFilesWithOrphans, less those committed.
-	uncommittedBytes int64
 	// missingBytes is the part of size that the latest CheckFiles did not find.
 	missingBytes int64
 	// hasReturned is set if the file was absent when the log was opened.
@@ -55,8 +53,10 @@ type Log struct {
 	// Small shards have their own queue, so that they never wait for a large write.
 	smallAppends, largeAppends chan pendingAppend
 	writers                    sync.WaitGroup
-	// freeMutex keeps Reclaim and FreeRecord from both subtracting one block from allocatedBytes.
-	freeMutex sync.Mutex
+	// freeMutexes, selected by FileID, let the last of the records that share a block see that the others are freed.
+	freeMutexes [61]sync.Mutex
+	// OnAppend is optional, and is set before the first Append. It is called for each synced record before an Extent includes it.
+	OnAppend func(Record)
 
 	reads, writes operationTracker
 	fault         atomic.Pointer[error]
@@ -168,7 +168,7 @@ func (l *Log) Read(record Record) ([]byte, error) {
 	}
 	defer unix.Close(descriptor)
 	buffer := make([]byte, headerSize+record.Size)
-	if _, err := unix.Pread(descriptor, buffer, record.Address.getOffset()); err != nil {
+	if _, err := unix.Pread(descriptor, buffer, record.Address.GetOffset()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInaccessible, err)
 	}
 	stored, checksum, ok := decodeHeader(buffer, record.Address)

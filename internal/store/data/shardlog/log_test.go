@@ -94,7 +94,7 @@ func FuzzDamagedFile(f *testing.F) {
 		reclaimAll(t, log, map[Record]bool{records[0]: true, records[1]: true, records[2]: true})
 		for _, record := range records {
 			data, err := log.Read(record)
-			if start, end := record.Address.getOffset(), record.getEndOffset(); bytes.Equal(original[start:end], content[start:end]) {
+			if start, end := record.Address.GetOffset(), record.getEndOffset(); bytes.Equal(original[start:end], content[start:end]) {
 				require.Equal(t, newShard(record), data)
 			} else {
 				require.ErrorIs(t, err, ErrCorrupt)

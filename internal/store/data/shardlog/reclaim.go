@@ -14,20 +14,20 @@ import (
 )
 
 const (
-	blockBytes      = 4096
-	maxWastePercent = 2
+	blockBytes = 4096
 	// searchBytes is the read size of a search for the next header.
 	searchBytes = 16 << 10
 )
 
-// Extent is the part of a file that was synced at one moment.
+// Extent is the part of a file from Start that was synced at one moment.
 type Extent struct {
 	File FileID
-	size int64
-	// isWholeFile means that the file cannot grow.
-	isWholeFile bool
-	// missingBytes makes the extent of a file that has come back differ from that of its absence.
-	missingBytes int64
+	// Start is 0, the offset of a record, or an earlier Size.
+	Start, Size int64
+	// AllocatedBytes and MissingBytes describe the whole file. See CheckFiles.
+	AllocatedBytes, MissingBytes int64
+	// IsClosed means that the file cannot grow.
+	IsClosed bool
 }
 
 // ListFiles returns the files of the log in no particular order.
@@ -38,59 +38,71 @@ func (l *Log) ListFiles() []FileID {
 	return slices.Collect(maps.Keys(l.files))
 }
 
-// MarkCommitted notes that the index has begun to reference record.
-func (l *Log) MarkCommitted(record Record) {
-	l.updateFile(record.Address.GetFile(), func(state *fileState) {
-		state.uncommittedBytes = max(state.uncommittedBytes-int64(headerSize+record.Size), 0)
-	})
-}
-
-// TakeFilesWithOrphans returns the files in which the uncommitted records since the
-// last call exceed maxWastePercent of the allocated bytes. Reclaim costs an index lookup for each record,
-// so other files are not worth it.
-func (l *Log) TakeFilesWithOrphans() (files []FileID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for id, state := range l.files {
-		if 100*state.uncommittedBytes > maxWastePercent*state.allocatedBytes {
-			state.uncommittedBytes = 0
-			l.files[id], files = state, append(files, id)
-		}
-	}
-	return files
-}
-
 // GetExtent returns the records of a file that are synced now.
 func (l *Log) GetExtent(id FileID) Extent {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return Extent{File: id, size: l.files[id].size, isWholeFile: !l.files[id].isOpen, missingBytes: l.files[id].missingBytes}
+	state := l.files[id]
+	return Extent{
+		File: id, Size: state.size, AllocatedBytes: state.allocatedBytes, MissingBytes: state.missingBytes, IsClosed: !state.isOpen,
+	}
 }
 
-// Reclaim frees every block of extent that overlaps no record for which isLive
-// returns true, and deletes a closed file without such a record. A record that
-// isLive rejects must never be referenced later. Calls must not overlap.
+// Reclaim frees every block of extent that overlaps no record for which isLive returns true, and deletes
+// a closed file without such a record. A record that isLive rejects must never be referenced later.
 func (l *Log) Reclaim(extent Extent, isLive func(Record) (bool, error)) error {
-	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
+	err := l.useScanner(extent, searchBytes, func(scanner *extentScanner) (err error) {
+		if scanner.extent, err = l.checkExtent(extent, scanner.file); err != nil {
+			return err
+		}
+		liveEnd, err := scanner.punchGaps(isLive)
+		if err != nil {
+			return fmt.Errorf("reclaim %s: %w", scanner.file.Name(), err)
+		} else if liveEnd > 0 || !extent.IsClosed {
+			return scanner.punchHole(liveEnd, scanner.extent.Size)
+		}
+		return l.removeFile(extent.File)
+	})
 	if errors.Is(err, fs.ErrNotExist) {
-		l.reportDamage(extent.File) // Its state stays, because the file may come back.
+		l.reportDamage(extent.File)
+		l.updateFile(extent.File, func(state *fileState) { state.missingBytes = state.size }) // It may come back.
 		return l.checkDirectory()
-	} else if err != nil {
+	}
+	return err
+}
+
+// VisitRecords passes each record of extent to visit.
+func (l *Log) VisitRecords(extent Extent, visit func(Record) error) error {
+	return l.useScanner(extent, searchBytes, func(scanner *extentScanner) error {
+		record, err := scanner.findRecord(extent.Start)
+		for ; err == nil; record, err = scanner.findRecord(record.getEndOffset()) {
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+}
+
+// useScanner opens the file of extent for use, and then updates its allocated bytes.
+func (l *Log) useScanner(extent Extent, bufferBytes int, use func(*extentScanner) error) error {
+	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
+	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if extent, err = l.checkExtent(extent, file); err != nil {
-		return err
+	err = use(&extentScanner{file: file, extent: extent, buffer: make([]byte, bufferBytes)})
+	if info, statError := file.Stat(); statError == nil {
+		l.updateFile(extent.File, func(state *fileState) {
+			if state.size > 0 && info.Size() >= state.size { // Otherwise the file is removed, or has grown since.
+				state.allocatedBytes = getAllocatedBytes(info)
+			}
+		})
 	}
-	scanner := &extentScanner{log: l, file: file, extent: extent, buffer: make([]byte, searchBytes)}
-	liveEnd, err := scanner.punchGaps(isLive)
-	if err != nil {
-		return fmt.Errorf("reclaim %s: %w", file.Name(), err)
-	}
-	if liveEnd > 0 || !extent.isWholeFile {
-		return scanner.punchHole(liveEnd, extent.size)
-	}
-	return l.removeFile(extent.File)
+	return err
 }
 
 // checkExtent fails if file lacks a part of extent, because a scan could then miss live records.
@@ -99,10 +111,10 @@ func (l *Log) checkExtent(extent Extent, file *os.File) (Extent, error) {
 	info, err := file.Stat()
 	switch {
 	case err != nil:
-	case info.Size() < extent.size:
-		err = fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), info.Size(), extent.size)
-	case extent.size == 0 && extent.isWholeFile:
-		extent.size = info.Size()
+	case info.Size() < extent.Size:
+		err = fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), info.Size(), extent.Size)
+	case extent.Size == 0 && extent.IsClosed:
+		extent.Size = info.Size()
 		l.updateFile(extent.File, func(state *fileState) {
 			state.size, state.allocatedBytes, state.hasReturned = info.Size(), getAllocatedBytes(info), true
 		})
@@ -135,7 +147,6 @@ func (l *Log) forgetFile(id FileID) {
 }
 
 type extentScanner struct {
-	log    *Log
 	file   *os.File
 	extent Extent
 	buffer []byte
@@ -145,7 +156,8 @@ type extentScanner struct {
 
 // punchGaps frees the space before each live record, and returns the end of the last one.
 func (s *extentScanner) punchGaps(isLive func(Record) (bool, error)) (liveEnd int64, err error) {
-	for offset := int64(0); ; {
+	liveEnd = s.extent.Start
+	for offset := liveEnd; ; {
 		record, err := s.findRecord(offset)
 		if errors.Is(err, io.EOF) {
 			return liveEnd, nil
@@ -155,7 +167,7 @@ func (s *extentScanner) punchGaps(isLive func(Record) (bool, error)) (liveEnd in
 		offset = record.getEndOffset()
 		isReferenced, err := isLive(record)
 		if err == nil && isReferenced {
-			err = s.punchHole(liveEnd, record.Address.getOffset())
+			err = s.punchHole(liveEnd, record.Address.GetOffset())
 			liveEnd = offset
 		} else if err == nil {
 			s.deadEnd = offset
@@ -169,8 +181,8 @@ func (s *extentScanner) punchGaps(isLive func(Record) (bool, error)) (liveEnd in
 // findRecord returns the first record at or after offset, skipping holes and
 // corrupt bytes, or io.EOF.
 func (s *extentScanner) findRecord(offset int64) (Record, error) {
-	for readSize := headerSize; offset < s.extent.size; readSize = searchBytes {
-		count, err := s.file.ReadAt(s.buffer[:min(int64(readSize), s.extent.size-offset)], offset)
+	for readSize := headerSize; offset < s.extent.Size; readSize = searchBytes {
+		count, err := s.file.ReadAt(s.buffer[:min(int64(readSize), s.extent.Size-offset)], offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return Record{}, err
 		}
@@ -205,46 +217,30 @@ func (s *extentScanner) markSkippedBytes(offset int64, count int) {
 func (s *extentScanner) seek(offset int64, whence int) (int64, error) {
 	found, err := s.file.Seek(offset, whence)
 	if errors.Is(err, unix.ENXIO) {
-		return s.extent.size, nil
+		return s.extent.Size, nil
 	}
 	return found, err
 }
 
-// punchHole frees the space between start and end. It also zeroes the parts of unreferenced
+// punchHole frees the whole blocks between start and end. It also zeroes the parts of unreferenced
 // records that share a block with a live one, so that no purged byte stays in the file.
 func (s *extentScanner) punchHole(start, end int64) error {
-	if err := s.freeBlocks(start, end); err != nil || s.deadEnd <= start {
+	if err := s.zeroRange(roundUp(start), roundDown(end)); err != nil {
 		return err
 	}
-	return s.zeroRange(start, min(s.deadEnd, end)-start)
+	return s.zeroRange(start, min(s.deadEnd, end))
 }
 
-func (s *extentScanner) zeroRange(start, length int64) error {
-	if err := unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, length); err != nil {
-		return fmt.Errorf("punch a hole of %d bytes at offset %d: %w", length, start, err)
+func (s *extentScanner) zeroRange(start, end int64) error {
+	if start >= end {
+		return nil
+	}
+	if err := unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, end-start); err != nil {
+		return fmt.Errorf("punch a hole of %d bytes at offset %d: %w", end-start, start, err)
 	}
 	return nil
 }
 
-// freeBlocks frees the whole blocks between start and end that are still allocated.
-func (s *extentScanner) freeBlocks(start, end int64) (err error) {
-	s.log.freeMutex.Lock()
-	defer s.log.freeMutex.Unlock()
-	start, end = (start+blockBytes-1)/blockBytes*blockBytes, end/blockBytes*blockBytes
-	for start < end {
-		if start, err = s.seek(start, unix.SEEK_DATA); err != nil || start >= end {
-			return err
-		}
-		dataEnd, err := s.seek(start, unix.SEEK_HOLE)
-		if err != nil {
-			return err
-		}
-		length := min(dataEnd, end) - start
-		if err := s.zeroRange(start, length); err != nil {
-			return err
-		}
-		s.log.updateFile(s.extent.File, func(state *fileState) { state.allocatedBytes = max(state.allocatedBytes-length, 0) })
-		start += length
-	}
-	return nil
-}
+func roundDown(offset int64) int64 { return offset &^ (blockBytes - 1) }
+
+func roundUp(offset int64) int64 { return roundDown(offset + blockBytes - 1) }

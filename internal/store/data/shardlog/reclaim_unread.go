@@ -16,29 +16,23 @@ func (r Record) GetSettledBytes() int64 {
 	return r.GetMaxAllocatedBytes()
 }
 
-// ReclaimExcept is Reclaim for a file that cannot be read. live must hold every record of extent that is referenced.
+// ReclaimExcept is Reclaim for a file that cannot be read. live must hold every referenced record of the file.
 func (l *Log) ReclaimExcept(extent Extent, live []Record) error {
 	if _, err := os.Lstat(l.getPath(extent.File)); errors.Is(err, fs.ErrNotExist) {
 		return l.checkDirectory()
 	}
-	if len(live) == 0 && extent.isWholeFile {
+	if len(live) == 0 && extent.IsClosed {
 		return l.removeFile(extent.File)
 	}
-	file, err := os.OpenFile(l.getPath(extent.File), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	scanner := &extentScanner{log: l, file: file, extent: extent, deadEnd: extent.size}
 	slices.SortFunc(live, func(left, right Record) int { return cmp.Compare(left.Address, right.Address) })
-	var liveEnd int64
-	for _, record := range live {
-		if start := min(record.Address.getOffset(), extent.size); start > liveEnd {
-			if err := scanner.punchHole(liveEnd, start); err != nil {
+	return l.useScanner(extent, 0, func(scanner *extentScanner) error {
+		var liveEnd int64
+		for _, record := range live {
+			if err := scanner.zeroRange(liveEnd, min(record.Address.GetOffset(), extent.Size)); err != nil {
 				return err
 			}
+			liveEnd = record.getEndOffset()
 		}
-		liveEnd = record.getEndOffset()
-	}
-	return scanner.punchHole(liveEnd, extent.size)
+		return scanner.zeroRange(liveEnd, extent.Size)
+	})
 }

@@ -35,7 +35,8 @@ type FileID uint64
 // GetFile returns the file that holds the record.
 func (a Address) GetFile() FileID { return FileID(a &^ (maxFileBytes - 1)) }
 
-func (a Address) getOffset() int64 { return int64(a % maxFileBytes) }
+// GetOffset returns the position of the record in its file.
+func (a Address) GetOffset() int64 { return int64(a % maxFileBytes) }
 
 // ShardID identifies one shard of one upload.
 type ShardID struct {
@@ -52,7 +53,7 @@ type Record struct {
 	Size int
 }
 
-func (r Record) getEndOffset() int64 { return r.Address.getOffset() + int64(headerSize+r.Size) }
+func (r Record) getEndOffset() int64 { return r.Address.GetOffset() + int64(headerSize+r.Size) }
 
 func appendHeader(buffer []byte, record Record, dataChecksum uint32) []byte {
 	start := len(buffer)

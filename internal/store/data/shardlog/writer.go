@@ -154,10 +154,12 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 	if err != nil {
 		return fmt.Errorf("append %d bytes to the shard log: %w", byteCount, err)
 	}
+	for index := 0; index < len(batch) && w.log.OnAppend != nil; index++ {
+		w.log.OnAppend(batch[index].record)
+	}
 	w.size = offset
 	w.log.updateFile(w.id, func(state *fileState) {
 		state.size, state.allocatedBytes = offset, info.Blocks*unix.S_BLKSIZE
-		state.uncommittedBytes += byteCount
 	})
 	return nil
 }

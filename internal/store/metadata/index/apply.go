@@ -7,9 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/dimora/playhead/internal/failpoint"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
 // newEntry returns the entry without Placement and LogIndex.
@@ -55,6 +53,7 @@ func (c Commit) apply(tx *transaction) Result {
 	tx.putEntry(entry)
 	tx.presence.current[block] = presence{bitmap: known.bitmap | bit}
 	tx.state.EntryCount++
+	tx.countEntries(1, entry)
 	tx.changes.Committed = append(tx.changes.Committed, entry)
 	return Result{Outcome: Applied, Entry: entry}
 }
@@ -93,6 +92,9 @@ func (c ReplacePlacement) apply(tx *transaction) Result {
 	entry := old
 	entry.Placement, entry.Revision = placement, old.Revision+1
 	tx.putEntry(entry)
+	tx.countEntries(1, entry)
+	tx.countEntries(-1, old)
+	tx.recordFreedShards(old, &placement)
 	tx.changes.Replaced = append(tx.changes.Replaced, Replacement{Old: old, New: entry})
 	return Result{Outcome: Applied, Entry: entry}
 }
@@ -127,19 +129,21 @@ func (c RetireTitle) apply(tx *transaction) Result {
 	if tx.isRetired(c.Title) {
 		return Result{Outcome: Applied}
 	}
+	var entries []model.Entry
 	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) error {
 		for iterator.SeekPrefixGE(encodeTombstoneKey(c.Title)); isAtEntry(iterator); iterator.Next() {
 			entry, err := decodeCurrentEntry(iterator)
 			if err != nil {
 				return err
 			}
-			tx.state.EntryCount--
-			tx.changes.Removed = append(tx.changes.Removed, entry)
-			tx.delete(encodeEntryKey(entry.Key))
+			entries = append(entries, entry)
 		}
 		return nil
 	}))
+	tx.state.EntryCount -= uint64(len(entries))
+	tx.removeEntries(entries)
 	tx.retirePacks(c.Title)
+	tx.updateTotals(c.Title, func(totals *Totals) { *totals = Totals{} })
 	tx.scheduleErasure(c.Title)
 	title, err := getTitle(tx.batch, c.Title)
 	tx.recordError(err)
@@ -150,25 +154,4 @@ func (c RetireTitle) apply(tx *transaction) Result {
 	tx.presence.retired[c.Title] = true
 	tx.changes.Retired = append(tx.changes.Retired, c.Title)
 	return Result{Outcome: Applied}
-}
-
-func (c TouchTitle) apply(tx *transaction) Result {
-	title, err := getTitle(tx.batch, c.Title)
-	tx.recordError(err)
-	if title.WatchedAt.IsZero() && !tx.hasEntries(c.Title) {
-		return Result{Outcome: NotFound}
-	}
-	if c.WatchedAt.After(title.WatchedAt) {
-		title.WatchedAt = c.WatchedAt
-	}
-	tx.put(encodeWatchedKey(c.Title), appendTime(codec.AppendString(nil, cmp.Or(c.TitleID, title.ID)), title.WatchedAt))
-	return Result{Outcome: Applied}
-}
-
-func (tx *transaction) hasEntries(title segment.TitleVersion) (isFound bool) {
-	tx.recordError(useIterator(tx.batch, titleIterOptions, func(iterator *pebble.Iterator) error {
-		isFound = iterator.SeekPrefixGE(encodeTombstoneKey(title)) && !isAtTombstone(iterator)
-		return nil
-	}))
-	return isFound
 }

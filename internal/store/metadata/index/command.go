@@ -113,10 +113,8 @@ type Changes struct {
 	Committed []model.Entry
 	Replaced  []Replacement
 	Retired   []segment.TitleVersion
-	// Removed holds the entries of the title versions in Retired.
-	Removed []model.Entry
-	// Packed holds the former entries of the objects that have moved to the cold tier.
-	Packed []model.Entry
+	// HasFreedShards means that Index.ScanFreedShards has new records.
+	HasFreedShards bool
 	// IsReset means that a snapshot replaced the whole index, so earlier changes
 	// were skipped and watchers must read their ready sets again.
 	IsReset bool

@@ -41,6 +41,7 @@ const (
 const (
 	// tagSeriesCommit and Commit.Series precede tagCommit or tagConditionalCommit.
 	tagSeriesCommit byte = 0x40 + iota
+	tagMergePacks
 )
 
 // AppendCommands appends the binary encoding of commands. Encodings concatenate.
@@ -100,6 +101,8 @@ func readCommand(input *codec.Decoder) Command {
 		return readBeginPack(input)
 	case tagCommitPack:
 		return CommitPack{PackRecord: readPackRecord(input, model.ReadPackName(input)), TierID: input.ReadUvarint()}
+	case tagMergePacks:
+		return readMergePacks(input)
 	case tagAbortPack:
 		return AbortPack{PackName: model.ReadPackName(input), Node: model.NodeID(input.ReadUint8())}
 	case tagForgetPack:

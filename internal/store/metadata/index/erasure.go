@@ -49,7 +49,7 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		bounds := &pebble.IterOptions{LowerBound: []byte{prefixErasure, 0}, UpperBound: []byte{prefixErasure + 1}}
 		err := useIterator(db, bounds, func(iterator *pebble.Iterator) error {
 			for iterator.First(); iterator.Valid(); iterator.Next() {
-				titles = append(titles, codec.NewDecoder(iterator.Key()[1:]).ReadTitle())
+				titles = append(titles, decodeCurrentTitle(iterator))
 			}
 			return nil
 		})

@@ -54,6 +54,7 @@ type Config struct {
 type Index struct {
 	config Config
 	state  atomic.Pointer[model.State]
+	usage  atomic.Pointer[model.Usage]
 	// hasColdTier spares other stores the search for packs. Unlike state, it is set before a pack becomes visible.
 	hasColdTier atomic.Bool
 
@@ -116,6 +117,11 @@ func (x *Index) openLocked() (err error) {
 	if err != nil {
 		return current.DescribeDamage(err)
 	}
+	usage, err := x.loadUsage(x.db, state)
+	if err != nil {
+		return current.DescribeDamage(err)
+	}
+	x.usage.Store(&usage)
 	x.state.Store(state)
 	x.hasColdTier.Store(state.ColdTier.ID != 0)
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
 // The first byte of a database key. The values are part of the on-disk format.
@@ -34,6 +35,12 @@ const (
 	// prefixErasure alone holds the result of GetErasureIndex. With a retired title
 	// version, it is an empty record that exists while the tables of this database may hold values of that version.
 	prefixErasure byte = 0x20 + iota
+	// prefixTotals alone holds the model.Usage of all titles. With a title version that has entries or packs, it holds its Totals.
+	prefixTotals
+	// prefixOrder, an Order, a watch time and a title version are an empty record.
+	prefixOrder
+	// prefixFreed alone holds the result of GetFreedStartIndex. With a log index and a counter, it holds a FreedShards.
+	prefixFreed
 )
 
 const titleKeySize = 1 + segment.TitleVersionSize
@@ -89,4 +96,9 @@ func isAtTombstone(iterator *pebble.Iterator) bool { return len(iterator.Key()) 
 
 func decodeCurrentKey(iterator *pebble.Iterator) (segment.Key, error) {
 	return segment.DecodeKey(iterator.Key()[1:])
+}
+
+// decodeCurrentTitle requires a key in which a title version follows the prefix.
+func decodeCurrentTitle(iterator *pebble.Iterator) segment.TitleVersion {
+	return codec.NewDecoder(iterator.Key()[1:]).ReadTitle()
 }

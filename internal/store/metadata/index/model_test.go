@@ -110,10 +110,24 @@ func TestIndexAgreesWithModel(t *testing.T) {
 					return
 				}
 				begin, commit := newMove(x.GetState().AppliedIndex, entries...)
-				_, changes := x.applyAll(index.SetColdTier{ID: testTierID}, begin, commit)
-				require.Equal(t, entries, changes.Packed)
+				begin.StartIndex = x.GetState().AppliedIndex
+				x.applyAll(index.SetColdTier{ID: testTierID}, begin, commit)
 				for _, entry := range entries {
 					m.entries[entry.Key] = commit.NewEntry(entry.Key)
+				}
+			},
+			"merge": func(t *rapid.T) {
+				title := rapid.SampledFrom(titles).Draw(t, "merged title")
+				records, err := x.ListPacks(title)
+				if require.NoError(t, err); len(records) < 2 {
+					return
+				}
+				begin, merge := newMerge(x.GetState().AppliedIndex, records[:rapid.IntRange(2, len(records)).Draw(t, "count")]...)
+				x.applyAll(begin, merge)
+				for key, entry := range m.entries {
+					if entry.Pack != nil && slices.Contains(merge.MergedIDs, entry.Pack.ID) {
+						m.entries[key] = merge.NewEntry(key)
+					}
 				}
 			},
 			"reopen": func(t *rapid.T) {

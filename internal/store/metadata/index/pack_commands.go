@@ -1,7 +1,10 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/database"
@@ -22,8 +25,8 @@ type BeginPack struct {
 	// Node and Nonce identify the uploading process. Both are 0 once the pack is aborted.
 	Node  model.NodeID
 	Nonce uint64
-	// StartIndex is the node's applied index. It must not be below the ForgetIndex
-	// of the state, so that a late repetition cannot revive a pack that was deleted.
+	// StartIndex is the node's applied index. It must not be below the ForgetIndex of the state, or precede
+	// a merge of the title version, so that a late repetition cannot revive a pack that was deleted or merged.
 	StartIndex uint64
 }
 
@@ -62,7 +65,8 @@ func (c SetColdTier) apply(tx *transaction) Result {
 }
 
 func (c BeginPack) apply(tx *transaction) Result {
-	if !c.IsCommittable(&tx.state) || c.StartIndex < tx.state.ColdTier.ForgetIndex || tx.isRetired(c.Title) {
+	if !c.IsCommittable(&tx.state) || tx.isRetired(c.Title) ||
+		c.StartIndex < max(tx.state.ColdTier.ForgetIndex, tx.findMergeIndex(c.Title)) {
 		return Result{Outcome: Conflict}
 	}
 	if _, isPending := tx.getPendingPack(c.PackName); !isPending && !tx.hasPack(c.PackName) {
@@ -72,30 +76,57 @@ func (c BeginPack) apply(tx *transaction) Result {
 }
 
 func (c CommitPack) apply(tx *transaction) Result {
-	if tx.hasPack(c.PackName) {
-		return Result{Outcome: Applied}
+	entries, hasAllEntries := tx.listRunEntries(c.PackRecord)
+	if result, isDecided := tx.checkPackCommit(c.PackName, c.TierID, hasAllEntries); isDecided {
+		return result
 	}
-	pending, _ := tx.getPendingPack(c.PackName)
-	isValid := pending.IsCommittable(&tx.state) && c.TierID == tx.state.ColdTier.ID
-	var entries []model.Entry
-	for _, key := range c.ListKeys() {
-		entry, isFound := tx.getEntry(key)
-		entries, isValid = append(entries, entry), isValid && isFound
-	}
-	if !isValid {
-		tx.putPendingPack(BeginPack{PackName: c.PackName, StartIndex: tx.state.AppliedIndex})
-		return Result{Outcome: Conflict}
-	}
-	for _, entry := range entries {
-		tx.delete(encodeEntryKey(entry.Key))
-	}
-	tx.deletePendingPack(c.PackName)
-	tx.put(encodePackKey(c.PackName), c.appendFields(nil))
-	tx.state.ColdTier.PackCount++
+	tx.commitPackRecord(c.PackRecord)
+	tx.removeEntries(entries)
 	tx.state.ColdTier.EntryCount += uint64(len(entries))
-	tx.state.ColdTier.PackBytes += uint64(c.Size)
-	tx.changes.Packed = append(tx.changes.Packed, entries...)
 	return Result{Outcome: Applied}
+}
+
+// listRunEntries returns the entries of the keys of record. One iterator costs a tenth of a lookup for each key.
+func (tx *transaction) listRunEntries(record PackRecord) (entries []model.Entry, isComplete bool) {
+	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) error {
+		for _, key := range record.ListKeys() {
+			encodedKey := encodeEntryKey(key)
+			if len(entries) == 0 || !iterator.Next() || !bytes.Equal(iterator.Key(), encodedKey) {
+				if !iterator.SeekPrefixGE(encodedKey) || !bytes.Equal(iterator.Key(), encodedKey) {
+					return nil
+				}
+			}
+			entry, err := model.DecodeEntryValue(key, iterator.Value())
+			if entries = append(entries, entry); err != nil {
+				return err
+			}
+		}
+		isComplete = true
+		return nil
+	}))
+	return entries, isComplete
+}
+
+// checkPackCommit decides the result of a commit of a pack that is a repetition, or that aborts the pack.
+func (tx *transaction) checkPackCommit(name model.PackName, tierID uint64, hasContent bool) (_ Result, isDecided bool) {
+	pending, isPending := tx.getPendingPack(name)
+	// A merge may have replaced the record of an earlier commit, so a missing one permits no deletion.
+	if tx.hasPack(name) || (!isPending && tx.findMergeIndex(name.Title) > 0) {
+		return Result{Outcome: Applied}, true
+	}
+	if !hasContent || !pending.IsCommittable(&tx.state) || tierID != tx.state.ColdTier.ID {
+		tx.putPendingPack(BeginPack{PackName: name, StartIndex: tx.state.AppliedIndex})
+		return Result{Outcome: Conflict}, true
+	}
+	return Result{}, false
+}
+
+func (tx *transaction) commitPackRecord(record PackRecord) {
+	tx.deletePendingPack(record.PackName)
+	tx.put(encodePackKey(record.PackName), record.appendValue(nil))
+	tx.countPack(1, record)
+	tx.state.ColdTier.PackCount++
+	tx.state.ColdTier.PackBytes += uint64(record.Size)
 }
 
 func (c AbortPack) apply(tx *transaction) Result {
@@ -122,12 +153,12 @@ func (tx *transaction) retirePacks(title segment.TitleVersion) {
 	records, err := listPacks(tx.batch, title)
 	tx.recordError(err)
 	for _, record := range records {
-		entryCount := uint64(len(record.ListKeys()))
+		entryCount := record.countKeys()
 		tx.delete(encodePackKey(record.PackName))
 		tx.state.EntryCount -= entryCount
-		tx.state.ColdTier.PackCount--
+		tx.state.ColdTier.PackCount -= 1 + record.mergedCount
 		tx.state.ColdTier.EntryCount -= entryCount
-		tx.state.ColdTier.PackBytes -= uint64(record.Size)
+		tx.state.ColdTier.PackBytes -= record.getTotalBytes()
 	}
 	tx.putPendingPack(BeginPack{PackName: model.PackName{Title: title}})
 }

@@ -17,6 +17,22 @@ import (
 type PackRecord struct {
 	model.Pack
 	runs []keyRun
+	// mergeIndex is 0, or the log index of the MergePacks that has committed this pack as a list of other packs.
+	mergeIndex uint64
+	// mergedCount and mergedBytes sum the packs and the earlier lists that this record has replaced.
+	mergedCount, mergedBytes uint64
+}
+
+// IsList reports whether the pack holds no objects, but the AppendPackList encoding of the packs that do.
+func (r PackRecord) IsList() bool { return r.mergeIndex > 0 }
+
+func (r PackRecord) getTotalBytes() uint64 { return uint64(r.Size) + r.mergedBytes }
+
+func (r PackRecord) countKeys() (count uint64) {
+	for _, run := range r.runs {
+		count += uint64(run.length)
+	}
+	return count
 }
 
 // keyRun is a sequence of consecutive keys.
@@ -29,14 +45,18 @@ type keyRun struct {
 func NewPackRecord(pack model.Pack, entries []model.Entry) PackRecord {
 	var runs []keyRun
 	for _, entry := range entries {
-		last := len(runs) - 1
-		if last >= 0 && runs[last].track == entry.Key.Track && runs[last].start+runs[last].length == entry.Key.Index {
-			runs[last].length++
-		} else {
-			runs = append(runs, keyRun{track: entry.Key.Track, start: entry.Key.Index, length: 1})
-		}
+		runs = appendRun(runs, keyRun{track: entry.Key.Track, start: entry.Key.Index, length: 1})
 	}
 	return PackRecord{Pack: pack, runs: runs}
+}
+
+// appendRun extends the last of runs if run continues it.
+func appendRun(runs []keyRun, run keyRun) []keyRun {
+	if last := len(runs) - 1; last >= 0 && runs[last].track == run.track && runs[last].start+runs[last].length == run.start {
+		runs[last].length += run.length
+		return runs
+	}
+	return append(runs, run)
 }
 
 // ListKeys returns the keys of the objects in the pack.
@@ -49,7 +69,8 @@ func (r PackRecord) ListKeys() (keys []segment.Key) {
 	return keys
 }
 
-func (r PackRecord) containsKey(key segment.Key) bool {
+// ContainsKey reports whether the pack holds key, which must be of its title version.
+func (r PackRecord) ContainsKey(key segment.Key) bool {
 	return slices.ContainsFunc(r.runs, func(run keyRun) bool { return run.track == key.Track && key.Index-run.start < run.length })
 }
 
@@ -72,6 +93,23 @@ func readPackRecord(input *codec.Decoder, name model.PackName) PackRecord {
 	return record
 }
 
+// appendValue appends the database value, which for a list ends with the fields of its merge.
+func (r PackRecord) appendValue(buffer []byte) []byte {
+	if buffer = r.appendFields(buffer); r.IsList() {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(buffer, r.mergeIndex), r.mergedCount), r.mergedBytes)
+	}
+	return buffer
+}
+
+func decodeCurrentPack(iterator *pebble.Iterator) (PackRecord, error) {
+	input := codec.NewDecoder(iterator.Value())
+	record := readPackRecord(input, model.PackName{Title: decodeCurrentTitle(iterator), ID: decodeCurrentPackID(iterator)})
+	if input.Len() > 0 {
+		record.mergeIndex, record.mergedCount, record.mergedBytes = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+	}
+	return record, input.Finish("pack record")
+}
+
 // ListPacks returns the packs of title. Objects only ever move into packs,
 // so a caller that reads the entries first misses none, but can see one twice.
 func (x *Index) ListPacks(title segment.TitleVersion) (records []PackRecord, err error) {
@@ -92,11 +130,11 @@ func listPacks(reader pebble.Reader, title segment.TitleVersion) (records []Pack
 
 func readPacks(iterator *pebble.Iterator, title segment.TitleVersion) (records []PackRecord, err error) {
 	for iterator.SeekPrefixGE(encodePackKey(model.PackName{Title: title})); iterator.Valid(); iterator.Next() {
-		input := codec.NewDecoder(iterator.Value())
-		records = append(records, readPackRecord(input, model.PackName{Title: title, ID: decodeCurrentPackID(iterator)}))
-		if err := input.Finish("pack record"); err != nil {
+		record, err := decodeCurrentPack(iterator)
+		if err != nil {
 			return nil, err
 		}
+		records = append(records, record)
 	}
 	return records, iterator.Error()
 }
@@ -105,7 +143,7 @@ func readPacks(iterator *pebble.Iterator, title segment.TitleVersion) (records [
 func findPackedEntry(reader pebble.Reader, key segment.Key) (model.Entry, bool, error) {
 	records, err := listPacks(reader, key.Title)
 	for offset := range records {
-		if records[offset].containsKey(key) {
+		if records[offset].ContainsKey(key) {
 			return new(records[offset].Pack).NewEntry(key), true, nil
 		}
 	}

@@ -35,6 +35,8 @@ type presenceCache struct {
 	current, previous map[segment.Key]presence
 	// retired holds the titles whose blocks may have been cached before their retirement.
 	retired map[segment.TitleVersion]bool
+	// totals spares most commits the read of their title's record.
+	totals map[segment.TitleVersion]*Totals
 }
 
 // locateInBlock returns the first key of the block of key, and the bit of key.
@@ -132,7 +134,7 @@ func (r *blockRead) readPresence(iterator *pebble.Iterator) error {
 	records, err := readPacks(iterator, r.block.Title)
 	for offset := range uint32(blockLength) {
 		key := r.block.Title.Key(r.block.Track, r.block.Index+offset)
-		if slices.ContainsFunc(records, func(record PackRecord) bool { return record.containsKey(key) }) {
+		if slices.ContainsFunc(records, func(record PackRecord) bool { return record.ContainsKey(key) }) {
 			r.bitmap |= 1 << offset
 		}
 	}

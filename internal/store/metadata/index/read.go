@@ -63,7 +63,7 @@ func (x *Index) FindTitleID(version segment.TitleVersion) (id string, isStored b
 		if id = title.ID; id != "" || err != nil {
 			return err
 		}
-		return useIterator(db, newHashIterOptions(version.TitleHash), func(iterator *pebble.Iterator) error {
+		return useIterator(db, newHashIterOptions(prefixEntry, version.TitleHash), func(iterator *pebble.Iterator) error {
 			for iterator.First(); iterator.Valid() && id == ""; {
 				isRetired := isAtTombstone(iterator)
 				if isRetired {
@@ -84,36 +84,18 @@ func (x *Index) FindTitleID(version segment.TitleVersion) (id string, isStored b
 	return id, isStored, err
 }
 
-// FindLatestWatchTime returns the latest Title.WatchedAt of the versions with titleHash.
-func (x *Index) FindLatestWatchTime(titleHash uint64) (latest time.Time, err error) {
-	err = x.read(func(db *pebble.DB) error {
-		return useIterator(db, newHashIterOptions(titleHash), func(iterator *pebble.Iterator) error {
-			for iterator.First(); iterator.Valid(); {
-				version, skipErr := skipTitle(iterator)
-				if title, err := getTitle(db, version); cmp.Or(skipErr, err) != nil {
-					return cmp.Or(skipErr, err)
-				} else if title.WatchedAt.After(latest) {
-					latest = title.WatchedAt
-				}
-			}
-			return nil
-		})
-	})
-	return latest, err
-}
-
-// newHashIterOptions bounds an iterator to the versions with titleHash.
-func newHashIterOptions(titleHash uint64) *pebble.IterOptions {
-	return &pebble.IterOptions{
-		LowerBound: encodeTombstoneKey(segment.TitleVersion{TitleHash: titleHash}),
-		UpperBound: encodeTitleEnd(segment.TitleVersion{TitleHash: titleHash, Version: math.MaxUint64}),
-	}
+// newHashIterOptions bounds an iterator to the keys with prefix of the versions with titleHash.
+func newHashIterOptions(prefix byte, titleHash uint64) *pebble.IterOptions {
+	lowerBound := segment.TitleVersion{TitleHash: titleHash}.AppendTo([]byte{prefix})
+	upperBound := encodeTitleEnd(segment.TitleVersion{TitleHash: titleHash, Version: math.MaxUint64})
+	upperBound[0] = prefix
+	return &pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound}
 }
 
 // HasRetiredVersion reports whether any version of the title with titleHash has been retired.
 func (x *Index) HasRetiredVersion(titleHash uint64) (isFound bool, err error) {
 	err = x.read(func(db *pebble.DB) error {
-		return useIterator(db, newHashIterOptions(titleHash), func(iterator *pebble.Iterator) error {
+		return useIterator(db, newHashIterOptions(prefixEntry, titleHash), func(iterator *pebble.Iterator) error {
 			for iterator.First(); iterator.Valid() && !isFound; iterator.Next() {
 				isFound = isAtTombstone(iterator)
 			}
@@ -177,15 +159,11 @@ func readEntryRecord(_ *pebble.DB, iterator *pebble.Iterator) (model.Entry, bool
 // ScanTitles yields the title versions at and after from that have entries or packs, under the contract of ScanEntries.
 func (x *Index) ScanTitles(from segment.TitleVersion) iter.Seq2[Title, error] {
 	readRecord := func(db *pebble.DB, iterator *pebble.Iterator) (Title, bool, error) {
-		isRetired := isAtTombstone(iterator)
-		version, err := skipTitle(iterator)
-		if err != nil || isRetired {
-			return Title{}, false, err
-		}
-		title, err := getTitle(db, version)
+		defer iterator.Next()
+		title, err := getTitle(db, decodeCurrentTitle(iterator))
 		return title, true, err
 	}
-	return scanPages(x, encodeTombstoneKey(from), []byte{prefixEntry + 1}, readRecord)
+	return scanPages(x, encodeTotalsKey(from), []byte{prefixTotals + 1}, readRecord)
 }
 
 // ScanRetiredIDs yields the title ID of each retired version that has recorded one, under the contract of ScanEntries.
@@ -287,12 +265,13 @@ func getEntry(reader pebble.Reader, key segment.Key) (model.Entry, bool, error) 
 	})
 }
 
+func decodeTitle(value []byte) (Title, error) {
+	input := codec.NewDecoder(value)
+	return Title{ID: input.ReadString(), WatchedAt: readTime(input)}, input.Finish("title")
+}
+
 func getTitle(reader pebble.Reader, version segment.TitleVersion) (Title, error) {
-	title, _, err := database.Get(reader, encodeWatchedKey(version), func(value []byte) (Title, error) {
-		input := codec.NewDecoder(value)
-		title := Title{ID: input.ReadString(), WatchedAt: readTime(input)}
-		return title, input.Finish("title")
-	})
+	title, _, err := database.Get(reader, encodeWatchedKey(version), decodeTitle)
 	title.TitleVersion = version
 	return title, err
 }

@@ -28,11 +28,13 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 		if err := x.presence.loadBlocks(db, entries, x.GetState().ColdTier.PackCount > 0); err != nil {
 			return err
 		}
-		tx := &transaction{batch: db.NewIndexedBatch(), state: *x.GetState(), presence: &x.presence}
+		tx := x.newTransaction(db, x.GetState(), x.GetUsage())
 		defer tx.batch.Close()
 		for _, entry := range entries {
 			results = append(results, tx.applyEntry(entry))
 		}
+		tx.saveTitleTotals()
+		tx.put([]byte{prefixTotals}, tx.usage.AppendTo(nil))
 		tx.put([]byte{prefixState}, tx.state.AppendTo(nil))
 		if tx.err != nil {
 			return tx.err
@@ -41,6 +43,7 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 		if err := tx.batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
+		x.usage.Store(new(tx.usage))
 		x.state.Store(new(tx.state))
 		changes = tx.changes
 		return nil
@@ -54,9 +57,13 @@ type transaction struct {
 	batch *pebble.Batch
 	state model.State
 	// presence covers the key of every Commit.
-	presence *presenceCache
-	changes  Changes
-	err      error
+	presence      *presenceCache
+	usage         model.Usage
+	changedTotals map[segment.TitleVersion]*Totals
+	// freedCount is the number of FreedShards of the current log entry.
+	freedCount uint32
+	changes    Changes
+	err        error
 }
 
 func (tx *transaction) applyEntry(entry LogEntry) []Result {
@@ -65,6 +72,7 @@ func (tx *transaction) applyEntry(entry LogEntry) []Result {
 		tx.state.AppliedTerm = entry.Term
 		tx.startSpan(entry.Term)
 	}
+	tx.trimFreedShards()
 	results := make([]Result, len(entry.Commands))
 	for offset, command := range entry.Commands {
 		results[offset] = command.apply(tx)
@@ -83,6 +91,15 @@ func (tx *transaction) delete(key []byte) { tx.recordError(tx.batch.Delete(key, 
 
 func (tx *transaction) putEntry(entry model.Entry) {
 	tx.put(encodeEntryKey(entry.Key), entry.AppendValue(make([]byte, 0, 256)))
+}
+
+// removeEntries deletes entries, which have one title version, for good.
+func (tx *transaction) removeEntries(entries []model.Entry) {
+	for _, entry := range entries {
+		tx.delete(encodeEntryKey(entry.Key))
+		tx.recordFreedShards(entry, nil)
+	}
+	tx.countEntries(-1, entries...)
 }
 
 func (tx *transaction) getEntry(key segment.Key) (model.Entry, bool) {

@@ -55,7 +55,8 @@ func (r *Replica) startCheckpoint() {
 		keptCount := 1 + int(indexBytes/indexBytesPerLogByte/r.CheckpointBytes)
 		for offset := len(next.positions) - 1 - keptCount; offset >= 0; offset-- {
 			position := next.positions[offset]
-			if r.isAppliedInRaft(position.Index) && !r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount) {
+			if r.isAppliedInRaft(position.Index) &&
+				!r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount, retentionTicks) {
 				r.writer.next.CompactThrough, next.positions = position, next.positions[offset+1:]
 				break
 			}
@@ -72,11 +73,11 @@ func (r *Replica) isAppliedInRaft(logIndex uint64) bool {
 
 // isRetained reports whether a recovering peer will resume copying the log in [startIndex, endIndex), and may defer
 // deferredCount checkpoints. Each byte of its snapshot earns it one of the log: a slower peer could never catch up.
-func (r *Replica) isRetained(startIndex, endIndex uint64, deferredCount int) bool {
+func (r *Replica) isRetained(startIndex, endIndex uint64, deferredCount, maxPollAgeTicks int) bool {
 	for _, peer := range r.peers {
 		poll := peer.poll.GetPoll()
 		earnedCount := int(failpoint.ChooseValue(failpoint.RetentionIgnoresProgress, poll.GetCopiedBytes()/r.CheckpointBytes, 0))
-		if poll != nil && r.tick-peer.pollTick < retentionTicks && deferredCount <= maxDeferredCheckpoints+earnedCount &&
+		if poll != nil && r.tick-peer.pollTick < maxPollAgeTicks && deferredCount <= maxDeferredCheckpoints+earnedCount &&
 			startIndex <= poll.GetRetainIndex() && poll.GetRetainIndex() < endIndex {
 			return true
 		}

@@ -2,6 +2,9 @@ package replica
 
 import "github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 
+// erasureRetentionTicks is short, because a purge waits for it after each recovery of a peer.
+const erasureRetentionTicks = 10 * pollTicks
+
 // CompactLog deletes the log entries through logIndex ahead of the next checkpoint. The index must hold them durably.
 // It passes true to onDone once that is durable, or false if this node or a recovering peer still needs them.
 func (r *Replica) CompactLog(logIndex uint64, onDone func(isCompacted bool)) {
@@ -9,7 +12,7 @@ func (r *Replica) CompactLog(logIndex uint64, onDone func(isCompacted bool)) {
 	if compactedIndex := log.GetMetadata().Compacted.Index; logIndex > compactedIndex {
 		term, err := log.Term(logIndex)
 		if err != nil || r.recovery != nil || logIndex > r.state.AppliedIndex || !r.isAppliedInRaft(logIndex) ||
-			r.isRetained(compactedIndex, logIndex, len(r.checkpoints.positions)) {
+			r.isRetained(compactedIndex, logIndex, len(r.checkpoints.positions), erasureRetentionTicks) {
 			onDone(false)
 			return
 		}

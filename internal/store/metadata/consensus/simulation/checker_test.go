@@ -21,6 +21,8 @@ type checker struct {
 	log     map[uint64]*raftpb.Entry
 	digests map[segment.Key]segment.Digest
 	retired map[segment.TitleVersion]bool
+	// coldTier is shared by all clones, as a backup shares the live tier.
+	coldTier map[model.PackName]storedPack
 	// shrunkTolerance is the lowest f that a removal has left, or math.MaxInt.
 	shrunkTolerance int
 	// acknowledgedIndex is the highest applied index at which a proposal has returned.
@@ -31,6 +33,7 @@ func newChecker() *checker {
 	return &checker{
 		shrunkTolerance: math.MaxInt, leaders: map[uint64]*process{}, log: map[uint64]*raftpb.Entry{},
 		digests: map[segment.Key]segment.Digest{}, retired: map[segment.TitleVersion]bool{},
+		coldTier: map[model.PackName]storedPack{},
 	}
 }
 
@@ -54,6 +57,9 @@ func (c *checker) checkLeader(p *process) {
 }
 
 func (c *checker) checkVersion(entry model.Entry) {
+	if entry.Pack != nil {
+		return
+	}
 	digest, isKnown := c.digests[entry.Key]
 	checkProperty(!isKnown || digest == entry.Digest, "key %s has two versions", entry.Key)
 	checkProperty(entry.Value == nil || segment.ComputeDigest(entry.Value) == entry.Digest, "key %s has a wrong value", entry.Key)
@@ -118,7 +124,7 @@ func (p *process) checkURLsAreKept() {
 	hasCopy := countNodes(p.nodes, func(n *node) bool { return n.copyCount > 0 }) > 0
 	checkProperty(hasCopy || len(lineage) == 0, "an epoch has started without a copy")
 	for served := range p.urlDigests {
-		if entry, err := p.storage.Index.Lookup(served.Key); err == nil && p.restoreCount == 0 {
+		if entry, err := p.lookupStoredEntry(served.Key); err == nil && p.restoreCount == 0 {
 			checkProperty(lineage.IsInherited(p.getEpoch(entry), served.epoch), "key %s has left epoch %08x", served.Key, served.epoch)
 		}
 	}
@@ -157,8 +163,9 @@ func (sim *cluster) checkFinalState(nodes []*node) {
 	expected := nodes[0].process.listEntries()
 	for _, node := range nodes {
 		checkProperty(reflect.DeepEqual(node.process.listEntries(), expected), "node %d has different entries", node.id)
+		node.process.checkDerivedKeys()
 		for key, digest := range sim.checker.digests {
-			entry, err := node.process.storage.Index.Lookup(key)
+			entry, err := node.process.lookupStoredEntry(key)
 			if sim.checker.retired[key.Title] {
 				checkProperty(errors.Is(err, model.ErrRetired), "retired key %s is visible", key)
 				continue

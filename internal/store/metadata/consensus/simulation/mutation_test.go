@@ -24,6 +24,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.ErasureBeforeFlush,
 	failpoint.RemovalOfAnyIndex, failpoint.AdditionBeforeRelease, failpoint.DiskOfEarlierGeneration,
 	failpoint.ResumeByName, failpoint.UnsyncedSnapshotFile, failpoint.RetentionIgnoresProgress, failpoint.VoteWhileLagging,
+	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

@@ -54,6 +54,7 @@ func TestRandomFaultsViolateNoProperty(t *testing.T) {
 		"removed node", "interrupted growth", "unmounted disks", "restored", "moved disks", "erased log", "reused ID",
 		"snapshot", "damaged disk", "declared lost", "added node", "collected shard", "index.Commit applied",
 		"index.Commit conflict", "index.Commit not durable", "index.Commit retired", "index.ReplacePlacement applied",
+		"index.CommitPack applied", "index.MergePacks applied",
 	} {
 		require.True(t, coverage[name] > 0 || *seedCount == 1, "no schedule reached %q", name)
 	}

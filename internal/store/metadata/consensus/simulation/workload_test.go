@@ -52,6 +52,10 @@ func (sim *cluster) runOperation() {
 	switch choice := sim.random.IntN(100); {
 	case choice < 10:
 		sim.publishValue(key)
+	case choice < 13:
+		node.propose(func([]index.Result) {}, index.TouchTitle{Title: title, WatchedAt: time.Unix(int64(1+sim.now/time.Second), 0)})
+	case choice < 19:
+		node.process.runColdOperation(title)
 	case choice < 70:
 		sim.publishObject(key)
 	case choice < 80:
