@@ -13,8 +13,6 @@ type SchedulerStatus struct {
 	Status client.Status `json:"status"`
 	// MustWaits holds the recent cold must waits.
 	MustWaits histogram.Histogram `json:"must_waits"`
-	// RemuxLimit is the client.Status.AdmissionLimit for which newcomers to originals would wait.
-	RemuxLimit string `json:"remux_limit"`
 	// Audiences is keyed by gateway name.
 	Audiences map[string]Audience `json:"audiences"`
 }
@@ -55,9 +53,10 @@ type Audience struct {
 	ViewerCounts map[string]int `json:"viewer_counts"`
 	// Waits holds the recent waits for copied segments that were not ready.
 	Waits histogram.Histogram `json:"waits"`
-	// DeferredCount is the number of sessions that wait for the gateway's own capacity or, with WaitsForRemuxes, for remuxes.
-	DeferredCount   int64 `json:"deferred_count,omitempty"`
-	WaitsForRemuxes bool  `json:"waits_for_remuxes,omitempty"`
+	// DeferredCount is the number of sessions that wait for the gateway's own capacity, or for an original.
+	DeferredCount int64 `json:"deferred_count,omitempty"`
+	// RemuxLimit is the client.Status.AdmissionLimit of those that wait for an original, or else empty.
+	RemuxLimit string `json:"remux_limit,omitempty"`
 }
 
 // Departures lists the nodes that left without draining, and have not been replaced.

@@ -52,7 +52,7 @@ func reportAudience(
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
 		audience := schedulerpb.Audience{
 			ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits(),
-			DeferredCount: table.EstimateWaitingCount(), WaitsForRemuxes: table.HasRemuxWaiters() && !table.IsCongested(),
+			DeferredCount: table.EstimateWaitingCount(), RemuxLimit: table.FindRemuxLimit(),
 		}
 		if group == nil {
 			router.ExchangeReports(ctx, audience, schedulerpb.Peer{})

@@ -68,9 +68,7 @@ func (s *server) buildStatusLocked() schedulerpb.SchedulerStatus {
 			status.BusyTiers = append(status.BusyTiers, demand.Tier(tier).String())
 		}
 	}
-	return schedulerpb.SchedulerStatus{
-		Status: status, MustWaits: waits, Audiences: s.listAudiencesLocked(), RemuxLimit: s.dispatcher.FindRemuxLimit(),
-	}
+	return schedulerpb.SchedulerStatus{Status: status, MustWaits: waits, Audiences: s.listAudiencesLocked()}
 }
 
 // listNodesLocked returns the scheduler and then its peers. A node that runs with a fault is healthy and has a detail.

@@ -24,7 +24,7 @@ const (
 	// The base latency is the lowest mean of the last one or two basePeriods. A higher one than maxBaseLatency is a queue.
 	basePeriod, maxBaseLatency = 30 * time.Second, time.Second
 	// initialWindow operations may be open before any has ended. A newcomer counts as startOperationCount until its own show.
-	initialWindow, startOperationCount = 48, 2
+	initialWindow, startOperationCount = 32, 2
 	// startTicks is the time for which those count as load, because a response starts only after its remux.
 	startTicks = 5
 	// A sample has at least minSampleCount operations, and lasts at least minSampleDuration.
@@ -118,13 +118,30 @@ func (m *Meter) EndOperation(operation Operation, isDone bool) {
 	if age := m.tickNumber - int(operation.startedAt/TickInterval); age < tickCount {
 		m.getTick(age).openCount -= operation.weight
 	}
-	if !isDone {
-		return
+	if isDone {
+		m.recordEnd(now, operation.weight, now-operation.startedAt)
 	}
-	m.getTick(0).endedCount += operation.weight
+}
+
+// addOperation counts an operation that another node has timed.
+func (m *Meter) addOperation(latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordEnd(m.advanceLocked(), 1, latency)
+}
+
+// wasSaturated reports whether the resource has worked at its capacity within doublingTime.
+func (m *Meter) wasSaturated() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.capacity.Mean > 0 && m.advanceLocked()-m.saturatedAt < doublingTime
+}
+
+func (m *Meter) recordEnd(now time.Duration, weight int, latency time.Duration) {
+	m.getTick(0).endedCount += weight
 	// The bound keeps a few very slow operations, as of one title or worker, from looking like a queue of all.
-	m.sampleLatency += time.Duration(operation.weight) * min(now-operation.startedAt, 2*m.getMaxLatency())
-	if m.sampleCount += operation.weight; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
+	m.sampleLatency += time.Duration(weight) * min(latency, 2*m.getMaxLatency())
+	if m.sampleCount += weight; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
 		m.endSample(now)
 	}
 }
@@ -140,8 +157,7 @@ func (m *Meter) endSample(now time.Duration) {
 	if m.baseLatencies[1] == 0 || latency < m.baseLatencies[1] {
 		m.baseLatencies[1] = max(latency, 1)
 	}
-	delay := latency - m.getBaseLatency()
-	m.updateCapacity(now, delay)
+	m.updateCapacity(now, latency-m.getBaseLatency())
 }
 
 // updateCapacity follows a sample whose operations have waited for delay. One saturated sample can be a pause of the resource.

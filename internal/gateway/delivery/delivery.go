@@ -40,7 +40,7 @@ type Config struct {
 	Workers Workers
 	Monitor *health.Monitor
 	// Meter gets each call to the workers.
-	Meter *capacity.Meter
+	Meter *capacity.Remuxes
 	// GetClusterContext returns a context that ends when the gateway is cut off from the store.
 	GetClusterContext func() context.Context
 	// StateDemand is sessions.Table.StateDemand.
@@ -82,21 +82,18 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position time.Dura
 		if err != nil {
 			return nil, false, err
 		}
-		defer o.meterCall(ctx)(&err)
+		operation := o.config.Meter.StartOperation()
 		result, err := o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
 			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(track), Index: key.Index, StoredDigests: storedDigests,
 		}, position)
-		return result.Segments, result.IsCommitted, err
-	}
-}
-
-// meterCall starts an operation, and returns the function that ends it. One that the source or store has refused stays open.
-func (o *Originals) meterCall(ctx context.Context) (endCall func(*error)) {
-	operation := o.config.Meter.StartOperation()
-	return func(err *error) {
-		if code := problem.GetCode(*err); *err == nil || ctx.Err() != nil || code != problem.Busy && code != problem.SourceUnavailable {
-			o.config.Meter.EndOperation(operation, *err == nil)
+		// A call that the source or the store has refused stays open, like one that waits for them.
+		if code := problem.GetCode(err); err == nil || ctx.Err() != nil || code != problem.Busy && code != problem.SourceUnavailable {
+			o.config.Meter.EndOperation(operation, err == nil)
 		}
+		if result.CommitTime > 0 {
+			o.config.Meter.AddCommit(result.CommitTime)
+		}
+		return result.Segments, result.IsCommitted, err
 	}
 }
 

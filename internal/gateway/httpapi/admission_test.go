@@ -42,7 +42,7 @@ func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 		waitForStockResponse := h.startHeldGet(formatFilmURL("original/0.m4s?session=minted_new"))
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/50.m4s?session=minted_playing")).Code)
 		require.EqualValues(h, 2, h.workers.remuxCount.Load())
-		require.True(h, h.Sessions.HasRemuxWaiters())
+		require.Equal(h, client.LimitWorkers, h.Sessions.FindRemuxLimit())
 		require.EqualValues(h, 1, h.Sessions.CountHeldRequests())
 
 		h.schedulers.setRemuxLoad(0)

@@ -35,6 +35,7 @@ func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (ret
 				t.starts.endWaitLocked(nameHash)
 			} else if state == capacity.Full || !canPostpone || pacedTime >= maxRemuxPacingTime {
 				retryDelay = t.starts.scheduleRetryLocked(now, nameHash)
+				t.starts.remuxLoad = remuxLoad
 				t.starts.remuxWaitEnd = max(t.starts.remuxWaitEnd, now+retryDelay+minRetryDelay)
 			}
 		})
@@ -50,4 +51,15 @@ func (t *Table) HasRemuxWaiters() bool {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	return t.starts.remuxWaitEnd > time.Since(t.createdAt)
+}
+
+// FindRemuxLimit returns the client.Status.AdmissionLimit for which newcomers to originals wait. It is
+// empty if none do, or if requests have recently waited for the gateway's own CPU, which delays remuxes too.
+func (t *Table) FindRemuxLimit() string {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	if t.starts.remuxWaitEnd <= time.Since(t.createdAt) || t.starts.peakDelay > pacingDelay {
+		return ""
+	}
+	return t.Remuxes.FindLimit(t.starts.remuxLoad)
 }

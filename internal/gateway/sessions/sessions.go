@@ -33,8 +33,9 @@ var ErrTooManyNewcomers = problem.Errorf(problem.Busy, "the gateway holds its li
 
 // Table is safe for concurrent use.
 type Table struct {
-	// Remuxes measures the calls to workers, which include the source and the store. Egress measures the responses.
-	Remuxes, Egress capacity.Meter
+	// The owner feeds Remuxes with the calls to workers, and Egress with the responses.
+	Remuxes capacity.Remuxes
+	Egress  capacity.Meter
 
 	sink      viewer.Sink
 	createdAt time.Time

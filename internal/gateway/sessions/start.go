@@ -68,6 +68,8 @@ type startLimiter struct {
 	lastRetryAt time.Duration
 	// remuxWaitEnd is the latest retry deadline of a session that waits for remuxes.
 	remuxWaitEnd time.Duration
+	// remuxLoad is the demand.Backpressure.RemuxLoad of the latest such refusal.
+	remuxLoad float64
 	// egress is Table.Egress.
 	egress *capacity.Meter
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.

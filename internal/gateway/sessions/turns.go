@@ -96,13 +96,6 @@ func (q *turnQueue) addSampleLocked(now, cpuDelay time.Duration, hasWaitingSessi
 	return turnDelay
 }
 
-// IsCongested reports whether requests have recently waited for the gateway's CPU.
-func (t *Table) IsCongested() bool {
-	t.starts.mutex.Lock()
-	defer t.starts.mutex.Unlock()
-	return t.starts.peakDelay > pacingDelay
-}
-
 // WaitForTurn returns when a request of session id, which is started, may use the CPU, or ctx is done.
 // It calls getContext only for a request that must queue.
 func (t *Table) WaitForTurn(id ID, getContext func() context.Context) error {

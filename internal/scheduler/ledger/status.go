@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -13,9 +12,6 @@ func (l *Ledger) GetSums() Sums { return l.own.Sums }
 
 // SumChargedSlots returns the slots that the admitted sessions of all schedulers need.
 func (l *Ledger) SumChargedSlots() float64 { return l.sumSchedulers().Charged[Workers] }
-
-// HasStoreLimit reports whether publishes have recently queued, so that the store has measured its rate.
-func (l *Ledger) HasStoreLimit() bool { return !math.IsInf(l.conditions.Capacity[Store], 1) }
 
 // FindLimit returns client.Status.AdmissionLimit.
 func (l *Ledger) FindLimit() string {

@@ -123,7 +123,7 @@ func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
 	}
 	merged.HotTitles, merged.MustWait = mergeViewers(parts)
-	addDeferredSessions(&merged, parts)
+	addDeferredSessions(&merged, mergeAudiences(parts))
 	merged.DamagedTitles = mergeDamagedTitles(merged.DamagedTitles)
 	slices.Sort(merged.BusyTiers)
 	merged.BusyTiers = slices.Compact(merged.BusyTiers)

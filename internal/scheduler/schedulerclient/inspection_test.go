@@ -22,9 +22,9 @@ func TestStatusCountsTheSessionsThatWaitForAGatewayOnce(t *testing.T) {
 }
 
 func TestStatusNamesDigestsWhenViewersOfOriginalsWaitForTheStore(t *testing.T) {
-	waiting := schedulerpb.Audience{DeferredCount: 35, WaitsForRemuxes: true}
+	waiting := schedulerpb.Audience{DeferredCount: 35, RemuxLimit: client.LimitStore}
 	status := mergeStatus([]schedulerpb.SchedulerStatus{{
-		RemuxLimit: client.LimitStore, Audiences: map[string]schedulerpb.Audience{"gateway-0": waiting, "gateway-1": waiting},
+		Audiences: map[string]schedulerpb.Audience{"gateway-0": waiting, "gateway-1": waiting},
 	}})
 	require.Equal(t, client.LimitStore, status.AdmissionLimit)
 	require.Len(t, status.Faults, 1)

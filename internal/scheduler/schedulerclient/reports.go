@@ -97,35 +97,30 @@ func mergeAudiences(parts []schedulerpb.SchedulerStatus) map[string]schedulerpb.
 	return audiences
 }
 
-// remuxAdvice is keyed by schedulerpb.SchedulerStatus.RemuxLimit.
+// remuxAdvice is keyed by schedulerpb.Audience.RemuxLimit.
 var remuxAdvice = map[string]string{
 	client.LimitWorkers: "remuxes fill the workers: add workers",
-	client.LimitStore: "storing their bytes is the limit: add store nodes, " +
-		"or give the workers --original-digest-only if the source is durable",
-	client.LimitSource: "remuxes wait for the source or for commits: check the source's bandwidth and request rate, and the store's disks",
+	client.LimitStore: "the store is the limit: add store nodes or, if the source is durable, " +
+		"store no bytes of originals with --original-digest-only on the workers",
+	client.LimitSource: "remuxes wait for the source: check its bandwidth and request rate, and the workers' links and CPU quotas",
 }
 
 // addDeferredSessions adds the sessions that wait on a gateway, which no scheduler knows, to status.
-func addDeferredSessions(status *client.Status, parts []schedulerpb.SchedulerStatus) {
+func addDeferredSessions(status *client.Status, audiences map[string]schedulerpb.Audience) {
 	addFault := func(format string, arguments ...any) {
 		status.Faults = append(status.Faults, client.Fault{Health: client.HealthOverloaded, Detail: fmt.Sprintf(format, arguments...)})
 	}
-	var originalCount int64
-	audiences := mergeAudiences(parts)
+	countsByLimit := map[string]int64{}
 	for _, name := range slices.Sorted(maps.Keys(audiences)) {
-		count := audiences[name].DeferredCount
-		if status.WaitingSessionCount += count; audiences[name].WaitsForRemuxes {
-			originalCount += count
+		count, limit := audiences[name].DeferredCount, audiences[name].RemuxLimit
+		if status.WaitingSessionCount += count; count > 0 && limit != "" {
+			countsByLimit[limit] += count
 		} else if count > 0 {
 			addFault("%s is saturated, and %d sessions wait: add gateways", name, count)
 		}
 	}
-	if originalCount > 0 {
-		var limit string
-		for _, part := range parts {
-			limit = max(limit, part.RemuxLimit)
-		}
+	for _, limit := range slices.Sorted(maps.Keys(countsByLimit)) {
 		status.AdmissionLimit = cmp.Or(status.AdmissionLimit, limit)
-		addFault("%d sessions wait for an original, because %s", originalCount, remuxAdvice[limit])
+		addFault("%d sessions wait for an original, because %s", countsByLimit[limit], remuxAdvice[limit])
 	}
 }
