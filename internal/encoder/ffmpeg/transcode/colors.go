@@ -56,17 +56,27 @@ func needsOnlyResizing(video *media.Video, conversion ColorConversion) bool {
 	return video.PixelFormat == "yuv420p" && conversion == ColorConversion{matrix: "bt709"}
 }
 
+// zscaleFormats are the pixel formats of cameras, discs, broadcasts and editing codecs. zscale takes them unconverted.
+var zscaleFormats = []string{"yuv420p", "yuvj420p", "yuv422p", "yuvj422p", "yuv420p10le", "yuv422p10le"}
+
+// buildZscaleFilter only resizes. zscale has the bicubic kernel of the scale filter at a third of the cost, but cannot
+// follow a change of size or pixel format. The scale filter before it passes unchanged frames through.
+func buildZscaleFilter(video *media.Video, width, height int) string {
+	return fmt.Sprintf("scale=%d:%d,format=%s,zscale=w=%d:h=%d:f=bicubic:param_a=0:param_b=0.6:threads=%d",
+		video.Width, video.Height, video.PixelFormat, width, height, maxResizeThreads)
+}
+
 // buildScaleFilter resizes frames and converts them to limited-range BT.709.
-func buildScaleFilter(video *media.Video, conversion ColorConversion, width, height int, hasZscale bool) string {
-	if hasZscale && needsOnlyResizing(video, conversion) && video.Width%2 == 0 && video.Height%2 == 0 {
-		// zscale has the same bicubic kernel at a third of the cost, but cannot follow
-		// a change of size or pixel format. The scale filter passes unchanged frames through.
-		const kernel = "f=bicubic:param_a=0:param_b=0.6"
-		return fmt.Sprintf("scale=%d:%d,format=yuv420p,zscale=w=%d:h=%d:%s:r=limited:threads=%d,format=yuv420p",
-			video.Width, video.Height, width, height, kernel, maxResizeThreads)
+func buildScaleFilter(video *media.Video, conversion ColorConversion, width, height int, hasZscale bool) (filter string) {
+	if hasZscale && slices.Contains(zscaleFormats, video.PixelFormat) && video.Width%2 == 0 && video.Height%2 == 0 {
+		if conversion == (ColorConversion{matrix: "bt709"}) {
+			return buildZscaleFilter(video, width, height) + ":r=limited:c=left,format=yuv420p"
+		} else if conversion.transfer != "" && width < video.Width {
+			filter = buildZscaleFilter(video, width, height) + ",format=" + video.PixelFormat + ","
+		}
 	}
 	const toBT709 = "out_color_matrix=bt709:out_range=tv"
-	filter := fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, conversion.matrix)
+	filter += fmt.Sprintf("scale=%d:%d:in_color_matrix=%s", width, height, conversion.matrix)
 	if conversion.isFullRange {
 		filter += ":in_range=pc"
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/media/framegrid"
@@ -188,7 +189,7 @@ func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) pr
 		return filter
 	}
 	settings := r.buildVideoSettings(hasBFrames)
-	settings.SkipsDeblocking = video.Codec == "h264" && !r.PrefersQuality
+	settings.SkipsDeblocking = container.HasNALUnits(video.Codec) && !r.PrefersQuality
 	command = r.buildEncodeCommand(command, buildFilter(true), settings)
 	command.Arguments = append(process.ListFrameLogArguments(), command.Arguments...)
 	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
