@@ -42,6 +42,26 @@ func newEncodesCommand() *cobra.Command {
 	return completeLocalCommand(command, config, localDefaults{[]int{26, 2, 3, 1}, 15 * time.Minute, 0, 150})
 }
 
+func newSeeksCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "seeks [flags] [-- FLAGS_OF_UP...]",
+		Short:   "Start a cluster, play one cold title at a time, and print each clip's waits for a whole must window",
+		Example: "  playhead-bench seeks $(printf -- '--clip %s ' films/*) --large-workers 2",
+	}
+	config := &localrun.Config{}
+	command.Flags().IntVar(&config.SeekCount, "seeks", 5, "number of plays of each clip, from random positions")
+	largeCount := command.Flags().Uint8("large-workers", 0, fmt.Sprintf("additional workers with %d cores each", localrun.LargeWorkerCoreCount))
+	command.PreRunE = func(*cobra.Command, []string) error {
+		config.LargeWorkerCount = int(*largeCount)
+		return validateCount("seeks", config.SeekCount, maxWorkerCount)
+	}
+	completeLocalCommand(command, config, localDefaults{[]int{16, 2, 3, 3}, 40 * time.Second, 0, 0})
+	for _, name := range []string{"workload", "seconds", "arrive-within", "report"} {
+		_ = command.Flags().MarkHidden(name) // They describe a trace. It fails only for an unknown name.
+	}
+	return command
+}
+
 // localDefaults holds the defaults that differ between the commands of package localrun.
 type localDefaults struct {
 	// coreShares holds the cores of each of localrun.CoreUsers, on a machine with 32.
@@ -107,12 +127,11 @@ func completeLocalCommand(command *cobra.Command, config *localrun.Config, defau
 		if err := cmp.Or(err, executableErr); err != nil {
 			return err
 		}
-		result, err := localrun.Run(command.Context(), *config)
-		if err != nil {
+		result, err := localrun.Run(command.Context(), *config, command.OutOrStdout())
+		if result == nil || err != nil {
 			return err
 		}
-		result.Print(command.OutOrStdout())
-		return writeFile(command, *reportPath, func(output io.Writer) error { return writeJSON(output, result.Report) })
+		return writeFile(command, *reportPath, func(output io.Writer) error { return writeJSON(output, result) })
 	}
 	return command
 }

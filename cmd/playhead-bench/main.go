@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newTraceCommand())
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newWarmCommand())
-	root.AddCommand(newLoadCommand(), newOriginalsCommand(), newEncodesCommand())
+	root.AddCommand(newLoadCommand(), newOriginalsCommand(), newEncodesCommand(), newSeeksCommand())
 	root.AddCommand(newMergeCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newCompareCommand())

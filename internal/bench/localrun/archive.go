@@ -46,7 +46,7 @@ func (b *benchmark) listClips() (clips []clip) {
 	)
 	switch {
 	case len(clips) > 0:
-	case b.PeakLoad == 0:
+	case !b.playsEncodes():
 		clips = []clip{{weight: 1, options: "-f lavfi -i testsrc2=s=1280x720:r=25,noise=alls=12:allf=t" + output +
 			"-preset superfast -b:v 2870k -maxrate 2870k -bufsize 2870k -g 100 -sc_threshold 0"}}
 	default:

@@ -20,6 +20,9 @@ import (
 // RoleTools is this process: the generator and the object server.
 const RoleTools = "tools"
 
+// LargeWorkerCoreCount is the size of each of Config.LargeWorkerCount workers.
+const LargeWorkerCoreCount = 4
+
 // discoveryDelay lets the gateways learn the addresses of the workers, and the Go runtimes notice their new affinity.
 const discoveryDelay = 3 * time.Second
 
@@ -34,7 +37,11 @@ func (b *benchmark) assignCores() (map[string][]string, error) {
 	}
 	cores, core := map[string][]string{}, 0
 	for _, role := range CoreUsers {
-		for ; len(cores[role]) < b.CoreCounts[role]; core = (core + 1) % (8 * binary.Size(allowed)) {
+		count := b.CoreCounts[role]
+		if role == launcher.RoleWorker {
+			count += b.LargeWorkerCount * LargeWorkerCoreCount
+		}
+		for ; len(cores[role]) < count; core = (core + 1) % (8 * binary.Size(allowed)) {
 			if allowed.IsSet(core) {
 				cores[role] = append(cores[role], strconv.Itoa(core))
 			}
@@ -52,15 +59,21 @@ func (b *benchmark) pinNodes(ctx context.Context) error {
 		return err
 	}
 	for _, node := range append(nodes, launcher.Node{Role: RoleTools, PID: os.Getpid()}) {
-		coreList := strings.Join(cores[node.Role], ",")
+		ownCores, arguments := cores[node.Role], []string(nil)
 		if node.Role == launcher.RoleWorker {
-			coreList, cores[node.Role] = cores[node.Role][0], append(cores[node.Role][1:], cores[node.Role][0])
+			count := 1
+			if len(ownCores) > b.CoreCounts[node.Role] {
+				count = LargeWorkerCoreCount
+				arguments = []string{fmt.Sprint("--slots=", count), fmt.Sprint("--encode-threads=", count)}
+			}
+			ownCores, cores[node.Role] = ownCores[:count], ownCores[count:]
 		}
+		coreList := strings.Join(ownCores, ",")
 		if node.Role != launcher.RoleWorker && node.Role != launcher.RoleGateway {
 			_, err = b.runProgram(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", coreList, strconv.Itoa(node.PID))
 		} else if err = b.cluster.StopNode(ctx, node.Name, syscall.SIGTERM); err == nil {
 			b.cluster.StartPrefix = []string{"taskset", "--cpu-list", coreList}
-			if _, err = b.cluster.StartNode(node.Name); err == nil {
+			if _, err = b.cluster.StartNode(node.Name, arguments...); err == nil {
 				err = node.WaitUntilReady(ctx)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http/httptest"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/load"
 	"github.com/dimora/playhead/internal/bench/objectserver"
+	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/workload"
 	"github.com/dimora/playhead/internal/launcher"
@@ -34,6 +36,10 @@ type Config struct {
 	Directory string
 	// PeakLoad is 0 to play originals. Otherwise viewers play encodes, and their number follows from it.
 	PeakLoad float64
+	// SeekCount, if positive, replaces the trace with that many cold plays of each clip's encodes, on the idle cluster.
+	SeekCount int
+	// LargeWorkerCount workers with LargeWorkerCoreCount cores each join those of CoreCounts.
+	LargeWorkerCount int
 	// CalibrationPath, if set, keeps the encode costs, so that later runs play the same trace.
 	CalibrationPath string
 	// Each of ClipPaths is looped to a title of TitleDuration. Without any, the clips are generated.
@@ -66,7 +72,8 @@ type benchmark struct {
 }
 
 // Run changes the environment and the CPU affinity of the process, which is both the generator and the object server.
-func Run(ctx context.Context, config Config) (_ *Result, err error) {
+// It writes its figures to output. With Config.SeekCount, the report is nil.
+func Run(ctx context.Context, config Config, output io.Writer) (_ *report.Report, err error) {
 	b := &benchmark{Config: config}
 	if err := b.createArchive(ctx); err != nil {
 		return nil, err
@@ -81,9 +88,18 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		return nil, fmt.Errorf("--prepare %s: %w", b.Preparation, err)
 	} else if err := b.pinNodes(ctx); err != nil {
 		return nil, err
+	} else if b.SeekCount > 0 {
+		return nil, b.measureSeeks(ctx, output)
 	}
-	return b.replayTrace(ctx)
+	result, err := b.replayTrace(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result.Print(output)
+	return result.Report, nil
 }
+
+func (b *benchmark) playsEncodes() bool { return b.PeakLoad > 0 || b.SeekCount > 0 }
 
 func (b *benchmark) getPath(name string) string { return filepath.Join(b.Directory, name) }
 
@@ -136,10 +152,10 @@ func (b *benchmark) startObjectServer() *httptest.Server {
 func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	arguments := []string{
 		b.source, "--identity", b.getPath("source.key"), "--segment-keys", b.getPath("segment.keys"), "--restart=false",
-		fmt.Sprint("--workers=", b.CoreCounts[launcher.RoleWorker]), fmt.Sprint("--gateways=", b.GatewayCount),
+		fmt.Sprint("--workers=", b.CoreCounts[launcher.RoleWorker]+b.LargeWorkerCount), fmt.Sprint("--gateways=", b.GatewayCount),
 		"--worker-slots=1", "--encode-threads=1", "--schedulers=1",
 	}
-	if b.PeakLoad > 0 {
+	if b.playsEncodes() {
 		arguments = append(arguments, "--original-max-bitrate=0")
 	}
 	var token string

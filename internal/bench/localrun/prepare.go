@@ -57,7 +57,7 @@ func (b *benchmark) indexCopies(ctx context.Context, titles []*trace.Title) erro
 		return err
 	}
 	last, err := b.gateways.ListClients()[0].GetTitle(ctx, titles[len(titles)-1].ID)
-	if err == nil && (!last.IsIndexed || last.Original == nil && b.PeakLoad == 0) {
+	if err == nil && (!last.IsIndexed || last.Original == nil && !b.playsEncodes()) {
 		err = fmt.Errorf("title %s is not indexed or has no original", last.Name)
 	}
 	return err

@@ -25,6 +25,10 @@ const calibrationSample = 24 * time.Second
 
 // generateTrace sets the trace, for contents of sizes.
 func (b *benchmark) generateTrace(ctx context.Context, sizes []int64) (err error) {
+	if b.SeekCount > 0 {
+		b.trace = &trace.Trace{Titles: b.listSeekTitles()}
+		return nil
+	}
 	costs, totalWeight, names := &calibration.File{}, 0, []string(nil)
 	for index, size := range sizes {
 		names, totalWeight = append(names, b.formatPlainName(index)+Formats[b.Format]), totalWeight+b.clips[index].weight
