@@ -38,6 +38,7 @@ func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 		SessionId:   uint64(stated.Session.ID), Client: stated.Session.Client, Stage: uint32(stated.Session.Stage),
 		SessionState: uint32(stated.Session.State), SegmentCount: stated.SegmentCount, CopiesAudio: stated.CopiesAudio,
 		IsJob: stated.IsJob, SegmentDurationUs: stated.SegmentDuration.Microseconds(),
+		DecodeFactor: stated.CostFactors.Decode, OutputFactor: stated.CostFactors.Output,
 		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
 	}
 	for _, track := range stated.Tracks {
@@ -56,6 +57,7 @@ func (x *Demand) Decode() (demand.Demand, error) {
 		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
 		SinceSeek: DecodeDuration(x.GetSinceSeekUs()), SegmentDuration: DecodeDuration(x.GetSegmentDurationUs()),
 		SegmentCount: x.GetSegmentCount(), CopiesAudio: x.GetCopiesAudio(), IsJob: x.GetIsJob(),
+		CostFactors: segment.CostFactors{Decode: x.GetDecodeFactor(), Output: x.GetOutputFactor()},
 		Session: demand.Session{
 			ID: demand.ID(x.GetSessionId()), Client: x.GetClient(), Stage: demand.Stage(x.GetStage()),
 			State: demand.SessionState(x.GetSessionState()),

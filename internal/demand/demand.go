@@ -63,6 +63,7 @@ type Demand struct {
 	Windows []Window
 	// SourceCosts describes the source from FindFirstSourceCost(Position) on. It is empty without keyframes.
 	SourceCosts segment.SourceCosts
+	CostFactors segment.CostFactors
 	// SegmentDuration is the media time of the one segment of a copied track that needs an encode. Zero is segment.Duration.
 	SegmentDuration time.Duration
 	// CopiesAudio means that the audio track in Tracks has segment.TrackInfo.CopiesPackets, and may wait for its video.

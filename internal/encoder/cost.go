@@ -57,7 +57,17 @@ func timeEncode(ctx context.Context, measured Encoder, job Job, getBusyTime func
 		record.SegmentTime = min(times[0], times[1])
 	}
 	if len(times) > 0 {
-		record.SeekTime = times[0] - record.SegmentTime*(seekPartCount-1)/seekPartCount
+		record.SeekTime = time.Duration(float64(times[0]) * estimateSeekShare(manifest, video.Track, start))
 	}
 	return record
+}
+
+// estimateSeekShare returns the work for the costliest part of the segment at index, over that for the whole segment.
+func estimateSeekShare(manifest *segment.Manifest, track segment.Track, index uint32) float64 {
+	model := segment.WorkModel{
+		Factors: manifest.CostFactors, Costs: manifest.SourceCosts, MeanBytes: manifest.SourceCosts.ComputeMeanBytes(),
+	}
+	preroll, work := model.DescribePreroll(index), model.ComputeSegmentWork(track, index)
+	startWork := preroll.ComputeMaxStartWork(segment.PartUnits - segment.PartUnits/seekPartCount)
+	return (startWork + work/seekPartCount) / (preroll.ComputeStartWork(0) + work)
 }

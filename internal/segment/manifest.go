@@ -18,6 +18,7 @@ type Manifest struct {
 	Tracks []TrackInfo `json:"tracks"`
 	// SourceCosts has one element for each segment, or none if the source's keyframes are unknown.
 	SourceCosts SourceCosts `json:"source_costs,omitempty" output:"-"`
+	CostFactors CostFactors `json:"cost_factors,omitzero" output:"-"`
 	// SourceBitsPerSecond estimates the average bitrate that H.264 needs for the source. It is zero if unknown.
 	SourceBitsPerSecond int `json:"source_bits_per_second,omitempty"`
 	// Warnings name the parts of the source that have no track, each with its cause. They hold untrusted text.

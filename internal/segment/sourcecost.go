@@ -42,6 +42,14 @@ func (c SourceCosts) Get(offset uint32) SourceCost {
 	}
 }
 
+// ComputeMeanBytes returns 0 if there are no elements.
+func (c SourceCosts) ComputeMeanBytes() (sum int64) {
+	for offset := range c.Len() {
+		sum += c.Get(offset).Bytes
+	}
+	return sum / int64(max(c.Len(), 1))
+}
+
 // Slice returns the elements that lie in offsets.
 func (c SourceCosts) Slice(offsets Range) SourceCosts {
 	end := min(offsets.End, c.Len())

@@ -54,6 +54,55 @@ func BenchmarkClips(b *testing.B) {
 	}
 }
 
+// BenchmarkFilms measures the jobs that segment.SourceFormat predicts, at 720p: a run from the start, and the first
+// tenth of the segment with the longest pre-roll. "threads" is that whole segment on four threads.
+func BenchmarkFilms(b *testing.B) {
+	paths, err := filepath.Glob(*clipPattern)
+	require.NoError(b, err)
+	for _, path := range paths {
+		b.Run(filepath.Base(path), func(b *testing.B) {
+			data, err := os.ReadFile(path)
+			require.NoError(b, err)
+			title := newTestTitle(b, data).indexSource(b)
+			costliest := title.Manifest.SourceCosts.FindCostliest(0)
+			cost := title.Manifest.SourceCosts.Get(costliest)
+			for _, shape := range []struct {
+				name        string
+				segments    segment.Range
+				part        segment.Part
+				threadCount int
+			}{
+				{"run", segment.Range{End: 5}, segment.Part{}, 1},
+				{"tenth", segment.Range{Start: costliest, End: costliest + 1}, segment.NewEvenPart(0, 10), 1},
+				{"threads", segment.Range{Start: costliest, End: costliest + 1}, segment.Part{}, 4},
+			} {
+				b.Run(shape.name, func(b *testing.B) {
+					title.openEncoder(b, Config{ResidentEncoderPath: residentEncoderPath, PrefersQuality: *prefersQuality})
+					job := title.newJob(segment.Track720p, shape.segments.Start, shape.segments.End)
+					job.Part, job.Threads = shape.part, shape.threadCount
+					var output []byte
+					startCPUTime := readCPUTime(b)
+					for b.Loop() {
+						output = slices.Clone(title.Manifest.FindTrack(job.Track).InitSegment)
+						require.NoError(b, title.encoder.Encode(b.Context(), job, func(_ uint32, data []byte) error {
+							output = append(output, data...)
+							return nil
+						}))
+					}
+					title.encoder.Close() // The time of a child counts once it has exited.
+					b.ReportMetric(float64((readCPUTime(b)-startCPUTime).Milliseconds())/float64(b.N), "cpu-ms")
+					b.ReportMetric(float64(len(output)), "B")
+					b.ReportMetric(float64(cost.Bytes), "source-B/segment")
+					b.ReportMetric(cost.Preroll.Seconds(), "preroll-s")
+					if name := shape.name + "_" + filepath.Base(path) + ".mp4"; *outputDirectory != "" {
+						require.NoError(b, os.WriteFile(filepath.Join(*outputDirectory, name), output, 0o600))
+					}
+				})
+			}
+		})
+	}
+}
+
 // encodeInJobs returns the init segment of track and the fragments of its first segmentCount segments.
 func (title *testTitle) encodeInJobs(t testing.TB, track segment.Track, segmentCount, runLength uint32, partCount int) []byte {
 	output := slices.Clone(title.Manifest.FindTrack(track).InitSegment)

@@ -70,18 +70,27 @@ func computeDuration(description *media.Description, tracks []segment.TrackInfo)
 	return min(duration, segment.GetStart(lastIndex+1)), nil
 }
 
-// computeSourceCosts returns Manifest.SourceCosts of a title that lasts duration.
-func (p *titleProbe) computeSourceCosts(duration time.Duration) segment.SourceCosts {
+// addCosts sets manifest.SourceCosts and manifest.CostFactors.
+func (p *titleProbe) addCosts(manifest *segment.Manifest) {
 	video, origin := p.data.Description.Video, p.data.Description.Origin
 	if video == nil {
-		return nil
+		return
 	}
-	firstFrameTimes := make([]time.Duration, segment.CountSegments(duration))
+	firstFrameTimes := make([]time.Duration, manifest.SegmentCount())
 	for index := range firstFrameTimes {
 		// The millisecond covers the rounding of a keyframe's timestamp.
 		firstFrame := video.FrameRate.FirstFrame(uint32(index))
 		firstFrameTimes[index] = origin + transcode.ComputeFrameTime(video.FrameRate, firstFrame) + time.Millisecond
 	}
 	extents := p.data.GetIndex().ListExtents(p.pages, &video.Stream, p.source.Size())
-	return container.ComputeSourceCosts(extents, origin, firstFrameTimes)
+	if _, isIndexed := p.data.MPEG[video.Index]; isIndexed {
+		extents = p.data.MPEG.ListIntervals(p.pages, &video.Stream)
+	} else if indexed, isIndexed := p.data.MXF[video.Index]; isIndexed {
+		extents = container.ListIntervalExtents(p.pages[indexed.Page], indexed.Timescale, video.End)
+	}
+	manifest.CostFactors = transcode.EstimateCostFactors(video)
+	if manifest.SourceCosts = container.ComputeSourceCosts(extents, origin, firstFrameTimes); manifest.SourceCosts == nil {
+		// segment.WorkModel assumes a typical size for each segment.
+		manifest.CostFactors.Decode *= float32(segment.ComputeSizeFactor(p.source.Size() / int64(manifest.SegmentCount())))
+	}
 }

@@ -211,10 +211,12 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	if err != nil {
 		return nil, err
 	}
-	return &segment.Manifest{
-		Duration: duration, Tracks: append(tracks, subtitleTracks...), SourceCosts: p.computeSourceCosts(duration),
+	manifest := &segment.Manifest{
+		Duration: duration, Tracks: append(tracks, subtitleTracks...),
 		Warnings: p.data.Description.Warnings, SourceBitsPerSecond: p.estimateSourceBitrate(duration),
-	}, nil
+	}
+	p.addCosts(manifest)
+	return manifest, nil
 }
 
 // estimateSourceBitrate returns segment.Manifest.SourceBitsPerSecond.

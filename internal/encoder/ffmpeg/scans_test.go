@@ -106,7 +106,7 @@ func (title *testTitle) playSegment(t *testing.T, track segment.Track, index int
 }
 
 // indexSource replaces the probe with a complete one.
-func (title *testTitle) indexSource(t *testing.T) *testTitle {
+func (title *testTitle) indexSource(t testing.TB) *testTitle {
 	result, err := title.encoder.IndexSource(t.Context(), segment.TitleRef{}, title.file, func(int64) error { return nil })
 	require.NoError(t, err)
 	require.NotNil(t, result.Probe.Manifest, cmp.Or(result.Detail, "no detail"))

@@ -151,7 +151,7 @@ func (t *task) encodeSegments(
 		readiness[offset] = t.View.AcquireTitle(title.ID, title.TitleVersion)
 		defer readiness[offset].Release()
 		stated := buildJobDemand(title, track, indexes)
-		stated.SegmentCount = manifest.SegmentCount()
+		stated.SegmentCount, stated.CostFactors = manifest.SegmentCount(), manifest.CostFactors
 		stated.SourceCosts = demand.SelectSourceCosts(manifest.SourceCosts, stated.Position)
 		defer t.StateDemand(stated)()
 	}

@@ -226,7 +226,7 @@ func BuildRequestDemand(
 ) demand.Demand {
 	return demand.Demand{
 		Title: title.TitleRef, Tracks: []segment.Track{key.Track}, Position: segment.GetStart(key.Index) - lead, Rate: 1,
-		Session:     demand.Session{Stage: demand.RequestOnly},
+		Session: demand.Session{Stage: demand.RequestOnly}, CostFactors: title.CostFactors,
 		SourceCosts: demand.SelectSourceCosts(title.SourceCosts, segment.GetStart(key.Index)-lead),
 		Windows:     []demand.Window{{Tier: tier, Range: segment.Range{Start: key.Index, End: key.Index + extraCount + 1}}},
 	}

@@ -99,7 +99,7 @@ func (p *playhead) buildDemand(
 	return demand.Demand{
 		Title: title.TitleRef, Tracks: tracks, Position: position, Rate: p.rate, Windows: windows,
 		SinceSeek: now - p.seekAt, SourceCosts: demand.SelectSourceCosts(title.SourceCosts, position),
-		SegmentCount: segment.CountSegments(title.Duration),
-		CopiesAudio:  slices.ContainsFunc(tracks, func(track segment.Track) bool { return slices.Contains(title.CopiedAudio, track) }),
+		SegmentCount: segment.CountSegments(title.Duration), CostFactors: title.CostFactors,
+		CopiesAudio: slices.ContainsFunc(tracks, func(track segment.Track) bool { return slices.Contains(title.CopiedAudio, track) }),
 	}
 }

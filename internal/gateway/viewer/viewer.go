@@ -43,6 +43,7 @@ type Title struct {
 	segment.TitleRef
 	Duration    time.Duration
 	SourceCosts segment.SourceCosts
+	CostFactors segment.CostFactors
 	// CopiedAudio lists the tracks that have segment.TrackInfo.CopiesPackets.
 	CopiedAudio []segment.Track
 	// tracks lists the encoded tracks, or is nil if they are unknown. A reference to the manifest would keep it in memory.
@@ -55,7 +56,7 @@ func (t *Title) lacksTrack(key segment.Key) bool {
 
 // NewTitle returns the Title of a probed version.
 func NewTitle(ref segment.TitleRef, manifest *segment.Manifest) Title {
-	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts}
+	title := Title{TitleRef: ref, Duration: manifest.Duration, SourceCosts: manifest.SourceCosts, CostFactors: manifest.CostFactors}
 	title.tracks = make([]segment.Track, len(manifest.Tracks))
 	for index := range manifest.Tracks {
 		track := &manifest.Tracks[index]

@@ -15,6 +15,18 @@ type Extent struct {
 	StartsWithKeyframe bool
 }
 
+// ListIntervalExtents iterates over a page whose samples each reach from one seek point to the next, or beyond end.
+func ListIntervalExtents(page []byte, timescale Timescale, end time.Duration) iter.Seq[Extent] {
+	var extents []Extent
+	for sample := range DecodeSamples(page) {
+		extents = append(extents, Extent{
+			Start: timescale.ConvertToDuration(sample.PTS), Offset: sample.Offset, Bytes: sample.Size, StartsWithKeyframe: true,
+			End: timescale.ConvertToDuration(min(sample.PTS+sample.Duration, timescale.ConvertToTicks(end))),
+		})
+	}
+	return slices.Values(extents)
+}
+
 // ComputeSourceCosts returns the cost of each segment of a title whose media time 0 is the timestamp origin.
 // firstFrameTimes holds the timestamp that the first frame of each segment shows. Without a keyframe the result is empty.
 func ComputeSourceCosts(extents iter.Seq[Extent], origin time.Duration, firstFrameTimes []time.Duration) segment.SourceCosts {

@@ -77,12 +77,13 @@ func (w *worker) getCostFactor() float64 {
 }
 
 func (m *costModel) estimatePartCosts(first *cursor, holder *worker) (costs partCosts) {
-	preroll, id := describePreroll(first.viewer, first.index), first.track.id
+	model, id := first.viewer.getWorkModel(), first.track.id
+	preroll := model.DescribePreroll(first.index)
 	workCost, readTime := float64(m.scaleWork(first.viewer.getDurationRatio(), first.track, holder)), m.getReadTime(id, false)
 	for unit := range costs.startCosts {
-		costs.startCosts[unit] = readTime + time.Duration(workCost*preroll.computeStartWork(unit))
+		costs.startCosts[unit] = readTime + time.Duration(workCost*preroll.ComputeStartWork(unit))
 	}
-	costs.unitCost = time.Duration(workCost * computeUnitWork(first.viewer, id, first.index))
+	costs.unitCost = time.Duration(workCost * model.ComputeSegmentWork(id, first.index) / segment.PartUnits)
 	return costs
 }
 

@@ -150,5 +150,5 @@ func (p *claimPlanner) computeOverloadGrace(waiting *cursor) time.Duration {
 func (v *viewer) hasPreroll(index uint32) bool {
 	preroll, _ := v.findPreroll(index)
 	nextPreroll, isKnown := v.findPreroll(index + 1)
-	return isKnown && max(preroll, nextPreroll) > keyframeMargin
+	return isKnown && max(preroll, nextPreroll) > segment.KeyframeMargin
 }

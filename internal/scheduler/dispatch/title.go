@@ -25,7 +25,7 @@ type titleTable struct {
 // title is the state of one title version.
 type title struct {
 	segment.TitleRef
-	// meanSourceBytes is zero until viewer.getMeanSourceBytes computes it.
+	// meanSourceBytes is that of the segments that were first stated, or zero.
 	meanSourceBytes int64
 
 	viewers      []*viewer

@@ -2,6 +2,7 @@ package mpeg
 
 import (
 	"bytes"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -181,6 +182,11 @@ func (s *Survey) listSamples(
 		}
 	}
 	return samples
+}
+
+// ListIntervals iterates over the intervals of an indexed stream. The sizes include other streams.
+func (i Index) ListIntervals(pages container.Pages, stream *media.Stream) iter.Seq[container.Extent] {
+	return container.ListIntervalExtents(pages[i[stream.Index].Page], timescale, stream.End)
 }
 
 // Excerpt locates the packets of a time range.
