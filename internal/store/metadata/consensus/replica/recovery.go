@@ -32,6 +32,9 @@ type recovery struct {
 	// duplicateTick is the time of the first refusal as a duplicate, or 0.
 	duplicateTick int
 
+	// unstableTick is the time since which mayServe has waited, or 0.
+	unstableTick int
+
 	// creationEndTick is the time at which the latest call of CreateCluster expires.
 	creationEndTick int
 	// acceptedRound is the round in which AcceptLoss found a majority lost, or nil.
@@ -74,7 +77,9 @@ func (c *recovery) advance() {
 		return
 	}
 	if appliedIndex := c.state.AppliedIndex; metadata.Compacted.Index <= appliedIndex && appliedIndex < metadata.Commit {
-		c.applier.entries, c.err = c.Storage.Log.Entries(appliedIndex+1, metadata.Commit+1, maxApplyBytes)
+		if !c.canRead || c.mayServe(metadata.Commit) {
+			c.applier.entries, c.err = c.Storage.Log.Entries(appliedIndex+1, metadata.Commit+1, maxApplyBytes)
+		}
 		return
 	}
 	c.hasReplayed = true
@@ -89,7 +94,7 @@ func (c *recovery) advance() {
 	default:
 		// URLs that are issued before the poll of a restored store completes would end at once.
 		mayAwaitEpoch := c.tick-c.startTick < silenceTicks && c.findOrigin() != storage.Original
-		c.canRead = c.canRead || c.hasCaughtUpWithMajority() && !mayAwaitEpoch
+		c.canRead = c.canRead || c.hasCaughtUpWithMajority() && !mayAwaitEpoch && c.mayServe(c.state.AppliedIndex)
 		switch method := c.findCompletedMethod(); {
 		case method != "" && c.partialSource != 0:
 			c.removePartialSnapshot()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,6 +9,8 @@ import (
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/model"
 )
+
+const maxUnstableTicks = ticksPerSecond / 2
 
 // stability tracks the stable index: the highest commit index that a majority has synced. A voter
 // applies only stable commands, so any majority that restarts knows every applied entry as committed.
@@ -27,19 +30,34 @@ func (v *voter) advanceStableIndex() {
 	if leader := v.getLeader(); synced > s.syncedCommits[v.ID] && leader != 0 && leader != v.ID {
 		v.sendMessage(leader, &consensuspb.Message{})
 	}
-	s.syncedCommits[v.ID] = synced
-	commits := make([]uint64, 0, model.MaxNodeCount)
-	for _, member := range v.state.Members {
-		commits = append(commits, s.syncedCommits[member.ID])
-	}
-	slices.Sort(commits)
-	s.index = max(s.index, min(commits[(len(commits)-1)/2], v.writer.next.HardState.Commit))
-	if s.index > s.announcedIndex && v.isLeader() {
+	if v.updateStableIndex(); s.index > s.announcedIndex && v.isLeader() {
 		s.announcedIndex = s.index
 		for _, id := range (v.state.GetMemberSet() &^ model.NewNodeSet(v.ID)).ListIDs() {
 			v.sendMessage(id, &consensuspb.Message{})
 		}
 	}
+}
+
+func (r *Replica) updateStableIndex() {
+	s, commits := &r.stability, make([]uint64, 0, model.MaxNodeCount)
+	s.syncedCommits[r.ID] = r.Storage.Log.GetMetadata().Commit
+	for _, member := range r.state.Members {
+		commits = append(commits, s.syncedCommits[member.ID])
+	}
+	if slices.Sort(commits); len(commits) > 0 {
+		s.index = max(s.index, min(commits[(len(commits)-1)/2], r.writer.next.HardState.Commit))
+	}
+}
+
+// mayServe reports whether a recovering node may serve the entries through logIndex. Recovering peers copy a commit index
+// within a poll. A voter without a leader never does, so a member waits for only maxUnstableTicks.
+func (c *recovery) mayServe(logIndex uint64) bool {
+	if c.updateStableIndex(); logIndex <= c.stability.index || c.state.GetFaultTolerance() == 0 {
+		c.unstableTick = 0
+		return true
+	}
+	c.unstableTick = cmp.Or(c.unstableTick, c.tick)
+	return c.tick-c.unstableTick >= maxUnstableTicks && c.state.GetMemberSet().Contains(c.ID)
 }
 
 // countApplicableEntries returns the length of the prefix of the committed entries that may be applied.

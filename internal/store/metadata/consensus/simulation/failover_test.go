@@ -204,9 +204,7 @@ func TestMajorityServesAnEntryThatARecoveringNodeHasServed(t *testing.T) {
 		reader.start()
 		nodes[2].start()
 		sim.runUntil(time.Second, func() bool { return reader.getStatus().CanRead && reader.getAppliedIndex() >= logIndex })
-		if !reader.getStatus().CanRead {
-			return
-		}
+		require.True(t, reader.getStatus().CanRead)
 		servedIndex := reader.getAppliedIndex()
 		for _, n := range nodes {
 			n.crash()
@@ -214,7 +212,7 @@ func TestMajorityServesAnEntryThatARecoveringNodeHasServed(t *testing.T) {
 		symptom = sim.checkEntryAfterRestart(nodes[2:], servedIndex)
 	})
 	require.NoError(t, violation)
-	knownbug.Expect(t, symptom)
+	require.NoError(t, symptom)
 }
 
 func TestMajorityServesAnEntryThatWasAppliedWithAChangeOfTheMembers(t *testing.T) {

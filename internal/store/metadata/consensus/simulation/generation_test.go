@@ -20,7 +20,9 @@ func (i *injector) reuseRemovedID(target *node) {
 		return
 	}
 	for _, n := range i.listNodes(leader.process.storage.Index.GetState().RemovedNodes &^ i.members &^ i.lostNodes) {
-		if !n.hasAbandonedDisk && i.countDamagedMembers() <= i.getFaultTolerance() {
+		// Before the removal is on the leader's disk, a power failure would make the new node replace the old one until then.
+		isDurable := leader.process.storage.Log.GetMetadata().Commit >= leader.process.storage.Index.GetState().MembershipIndex
+		if isDurable && !n.hasAbandonedDisk && i.countDamagedMembers() <= i.getFaultTolerance() {
 			i.coverage["reused ID"]++
 			n.replaceDisk(vfs.NewCrashableMem())
 			n.reuseCount, n.isDamaged, n.hasVoted = n.reuseCount+1, false, false
