@@ -51,6 +51,7 @@ const (
 	purgeArguments        = "--scenario purge --seed 3 --duration 6s"
 	valuePurgeArguments   = purgeArguments + " --fake-segment-bytes 200"
 	restoreArguments      = "--scenario restore --seed 3 --duration 10s --load 0.4"
+	rejoinArguments       = "--scenario rejoin --seed 3 --load 0.4"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
 )
@@ -72,6 +73,12 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
 		"operator":           {arguments: "--scenario random-operator --seed 3 --duration 20s --load 0.4"},
 		"hung-source":        {arguments: "--scenario hung-source --seed 3 --workers 3 --load 0.4"},
+		"reuse-id":           {arguments: "--scenario reuse-id --seed 3 --load 0.4", minFaultCount: 2},
+		"rejoin": {
+			arguments:     rejoinArguments + " --patch small-buffers",
+			counters:      []string{"playhead_consensus_snapshots_installed_total"},
+			minFaultCount: 2,
+		},
 		"cold-moves": {
 			arguments:     "--scenario cold-moves --seed 3 --load 0.6 --patch commit-hook",
 			counters:      []string{"playhead_store_cold_read_bytes_total"},
@@ -118,6 +125,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.IndexOffByOne:         {noFaultsArguments, checker.Integrity},
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
+		failpoint.StartTrustsOldDisk:    {rejoinArguments, checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
 		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},
 		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},

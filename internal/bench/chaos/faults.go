@@ -73,6 +73,7 @@ var faultKinds = map[string]faultKind{
 	"declare-lost":        withOperator(loseMinority),
 	"return":              withOperator(returnLostNodes),
 	"remove":              withOperator(removeNode),
+	"reuse-id":            withOperator(reuseNodeID),
 	"purge":               withOperator(purgeTitles),
 	"backup":              withOperator(backUpStore),
 	"restore":             withOperator(restoreStore),

@@ -147,6 +147,19 @@ func removeNode(i *injection) error {
 	return nil
 }
 
+// reuseNodeID removes a node, and adds it again with an empty disk.
+func reuseNodeID(i *injection) error {
+	if err := removeNode(i); err != nil {
+		return err
+	}
+	i.nodes = slices.Concat(i.nodes, i.targets)
+	i.updatePeers(i.nodes)
+	if err := cmp.Or(replaceDisks(i.targets, nil), forEachNode(i.targets, (*node).start)); err != nil {
+		return err
+	}
+	return i.completeCommand(buildAddArguments(i.targets)...)
+}
+
 // replaceDisks gives each stopped node its element of snapshots, or else an empty disk.
 func replaceDisks(nodes []*node, snapshots map[*node]faultfs.Snapshot) error {
 	return forEachNode(nodes, func(n *node) error { return n.remountDisk(func() { n.disk.RestoreSnapshot(snapshots[n]) }) })

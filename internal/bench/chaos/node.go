@@ -39,6 +39,7 @@ type node struct {
 	peerArguments []string
 	host          *virtualnet.Host
 	disk          *faultfs.Disk
+	skipsScrubs   bool
 	history       *history.Writer
 	process       atomic.Pointer[process]
 }
@@ -70,8 +71,11 @@ func (n *node) configure(config Config, role string, ordinal int) error {
 	case launcher.RoleStore:
 		n.DataDir, n.disk = filepath.Join(config.Directory, n.Name), faultfs.NewDisk()
 		// Each start scrubs the disk, and a repair is complete only after that.
-		n.Argv = append(n.Argv, fmt.Sprint("--id=", n.id), "--data-dir", filepath.Join(n.DataDir, "data"),
-			"--scrub-rate=256MiB")
+		scrubRate := "256MiB"
+		if n.skipsScrubs = config.getScenario().skipsScrubs; n.skipsScrubs {
+			scrubRate = "1B"
+		}
+		n.Argv = append(n.Argv, fmt.Sprint("--id=", n.id), "--data-dir", filepath.Join(n.DataDir, "data"), "--scrub-rate", scrubRate)
 		if config.usesFFmpeg() && config.Encoder.FakeSegmentBytes == largeSegmentBytes {
 			// The generated titles have segments of 1 to 3 KiB.
 			n.Argv = append(n.Argv, "--max-copy-size=1KiB")
@@ -169,7 +173,7 @@ func (n *node) waitForRepair(ctx context.Context) error {
 		if isScrubbed && values["playhead_store_healthy"] == 1 {
 			return nil
 		}
-		isScrubbed = values["playhead_store_scrubs_total"] > 0
+		isScrubbed = n.skipsScrubs || values["playhead_store_scrubs_total"] > 0
 	}
 	return fmt.Errorf("%s has not completed its repair", n.Name)
 }

@@ -41,6 +41,8 @@ type scenario struct {
 	hasSourceDisk bool
 	// gatewayCacheBytes, unless it is 0, limits the segment cache so that it fills during the resource check's warm-up.
 	gatewayCacheBytes int
+	// skipsScrubs takes a node for repaired as soon as it is healthy. No fault may flip bits.
+	skipsScrubs bool
 }
 
 var scenarios = map[string]scenario{
@@ -71,12 +73,14 @@ var scenarios = map[string]scenario{
 		planRounds: planStoreStalls, duration: 40 * time.Second, cost: 150 * time.Millisecond, hasRealSizes: true,
 	},
 	"partial-faults":     {planRounds: planPartialFaults, storeCount: 3, waitsForRepair: true},
+	"rejoin":             {planRounds: planRejoins, storeCount: 3, waitsForRepair: true, skipsScrubs: true},
 	"hung-source":        {planRounds: planHungSource, drawsEncoder: true, hasSourceDisk: true},
 	"power-loss":         {planRounds: planPowerLoss, duration: 15 * time.Second},
-	"purge":              {planRounds: planPurge, duration: 10 * time.Second},
-	"restore":            {planRounds: planRestores, duration: 20 * time.Second},
+	"purge":              {planRounds: planActions("purge"), duration: 10 * time.Second},
+	"restore":            {planRounds: planActions("backup", "restore", "restore", "backup", "restore"), duration: 20 * time.Second},
 	"growth":             {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
-	"declare-lost":       {planRounds: planLostNodes, duration: 25 * time.Second},
+	"declare-lost":       {planRounds: planActions("declare-lost", "return", "declare-lost"), duration: 25 * time.Second},
+	"reuse-id":           {planRounds: planActions("reuse-id", "backup", "reuse-id", "restore"), duration: 25 * time.Second, storeCount: 5},
 	"paused-worker":      {planRounds: planWorkerPauses, duration: 90 * time.Second, cost: time.Second, workerCount: 9},
 	"paused-coordinator": {planRounds: planCoordinatorPause, duration: 45 * time.Second, requiredPatch: patch.CommitHook},
 	"scheduler-failover": {planRounds: planSchedulerFaults, duration: 50 * time.Second, cost: 25 * time.Millisecond},
@@ -125,6 +129,16 @@ func planEachFault(config Config, _ *rand.Rand) (rounds []round) {
 			}
 		}
 	}
+	return rounds
+}
+
+// planRejoins destroys the disk of one node as soon as another is healthy on an old disk.
+func planRejoins(Config, *rand.Rand) []round {
+	rounds := []round{
+		newRound("old-disk", launcher.RoleStore, 2*faultDuration, 1),
+		newRound("interrupted-repair", launcher.RoleStore, 2*faultDuration, 2),
+	}
+	rounds[0].isLeaderRelative, rounds[1].isLeaderRelative = false, false
 	return rounds
 }
 
@@ -195,23 +209,14 @@ func planGrowth(config Config, _ *rand.Rand) []round {
 	}
 }
 
-func planLostNodes(_ Config, random *rand.Rand) (rounds []round) {
-	for _, kind := range []string{"declare-lost", "return", "declare-lost"} {
-		rounds = append(rounds, newOperatorRound(kind, random))
+// planActions returns the planRounds of a fixed sequence of the operator's actions.
+func planActions(kinds ...string) func(Config, *rand.Rand) []round {
+	return func(_ Config, random *rand.Rand) (rounds []round) {
+		for _, kind := range kinds {
+			rounds = append(rounds, newOperatorRound(kind, random))
+		}
+		return rounds
 	}
-	return rounds
-}
-
-// planRestores restores one backup twice, and then a backup of the restored store.
-func planRestores(_ Config, random *rand.Rand) (rounds []round) {
-	for _, kind := range []string{"backup", "restore", "restore", "backup", "restore"} {
-		rounds = append(rounds, newOperatorRound(kind, random))
-	}
-	return rounds
-}
-
-func planPurge(_ Config, random *rand.Rand) []round {
-	return []round{newOperatorRound("purge", random)}
 }
 
 func newOperatorRound(kind string, random *rand.Rand) round {

@@ -34,6 +34,7 @@ var Names = []string{
 	string(failpoint.LastWriteWins), string(failpoint.OneShardTooFew),
 	string(failpoint.AcknowledgeBeforeSync), string(failpoint.IndexOffByOne), string(failpoint.ReadyOffByOne),
 	string(failpoint.PurgeOfAllTitles), string(failpoint.CommitBeforeUpload), string(failpoint.URLIgnoresEpoch),
+	string(failpoint.StartTrustsOldDisk),
 	string(failpoint.PurgeKeepsValues),
 }
 

@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
+	"github.com/dimora/playhead/internal/store/metadata/database"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -78,7 +80,10 @@ func (r *Repairer) saveAuditRecord() error {
 }
 
 func writeFile(path string, content []byte) error {
-	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return database.SyncParent(vfs.Default, path)
 }
 
 // recordFileRemoval needs no sync and ignores errors, because a missing ID only causes a scan.
