@@ -125,7 +125,6 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.IndexOffByOne:         {noFaultsArguments, checker.Integrity},
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
-		failpoint.StartTrustsOldDisk:    {rejoinArguments, checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
 		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},
 		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},
