@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -34,6 +35,56 @@ func TestBrowsersFallBackFromOriginalsOfOtherCodecs(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, title.Original.Codecs)
 	}
+	for userAgent, expected := range map[string]bool{"Lavf/59.27.100": false, "AndroidXMedia3/1.4": false, "curl/8": true} {
+		response := sendRequest(t, http.MethodGet, gateway.BaseURL+"/v1/titles/vp9.webm/playlist.m3u8", nil, "User-Agent", userAgent)
+		require.Equal(t, expected, strings.Contains(string(response.Body), "/original"), userAgent)
+	}
 	runProgram(t, playheadPath, "warm", "--gateway", gateway.BaseURL, "vp9.webm")
 	require.NoError(t, newBrowserTest(t, "codecs", gateway.BaseURL).Run())
+}
+
+func TestTransportStreamGainsAnOriginalAndKeepsItsSegments(t *testing.T) {
+	t.Parallel()
+	source := t.TempDir()
+	writeNoise(t, filepath.Join(source, "film.ts"), "-t 6 -c:v libx264 -preset ultrafast -g 20 -c:a aac")
+	gateway := &client.Client{BaseURL: startCluster(t, source, "--original-digest-only").Gateways[0]}
+	stored, err := gateway.GetTitle(t.Context(), "film.ts")
+	require.NoError(t, err)
+	require.Nil(t, stored.Original)
+	request := client.SegmentRequest{URL: stored.Renditions[0].FormatSegmentURL(1)}
+	expected, err := gateway.GetSegment(t.Context(), request)
+	require.NoError(t, err)
+
+	runProgram(t, playheadPath, "index", "--gateway", gateway.BaseURL, "film.ts")
+	require.Equal(t, 60, countDecodedFrames(t, gateway.BaseURL+"/v1/titles/film.ts/original.m3u8"))
+	indexed, err := gateway.GetTitle(t.Context(), "film.ts")
+	require.NoError(t, err)
+	require.Equal(t, stored.Renditions, indexed.Renditions)
+	actual, err := gateway.GetSegment(t.Context(), request)
+	require.NoError(t, err)
+	require.False(t, actual.WasCold)
+	require.Equal(t, expected.Data, actual.Data)
+}
+
+func TestUncopyableHEVCSegmentGivesAVersionWithoutAnOriginal(t *testing.T) {
+	t.Parallel()
+	source, parts := t.TempDir(), t.TempDir()
+	// The probe reads only the first GOPs of more than 8 MiB.
+	for name, options := range map[string]string{"a.hevc": "qp=10 -t 14", "b.hevc": "cbqpoffs=6 -t 2"} {
+		writeNoise(t, filepath.Join(parts, name), strings.TrimSpace(hevcOptions)+":keyint=20:bframes=0:repeat-headers=1:"+options)
+	}
+	runProgram(t, "ffmpeg", "-v", "error", "-i", "concat:"+filepath.Join(parts, "a.hevc")+"|"+filepath.Join(parts, "b.hevc"),
+		"-c", "copy", filepath.Join(source, "film.mp4"))
+	gateway := &client.Client{BaseURL: startCluster(t, source).Gateways[0]}
+	title, err := gateway.GetTitle(t.Context(), "film.mp4")
+	require.NoError(t, err)
+	require.NotNil(t, title.Original)
+	_, err = gateway.GetSegment(t.Context(), client.SegmentRequest{URL: title.Original.FormatSegmentURL(7)})
+	requireProblemCode(t, "version_gone", err)
+
+	runProgram(t, playheadPath, "index", "--gateway", gateway.BaseURL, "film.mp4")
+	title, err = gateway.GetTitle(t.Context(), "film.mp4")
+	require.NoError(t, err)
+	require.Nil(t, title.Original)
+	require.Equal(t, 160, countDecodedFrames(t, gateway.BaseURL+title.PlaylistURL))
 }

@@ -58,6 +58,8 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		{Name: "padded.mp4", change: mediatest.CopyableChanges["padded_slices"]},
 		{Name: "sei-samples.mp4", FrameRate: 25, change: mediatest.CopyableChanges["sei_samples"]},
 		{Name: "one-fps.mp4", FrameRate: 1, clip: mediatest.Clip{GOPFrames: 5, X264Parameters: "bframes=0"}},
+		{Name: "one-fps-reordered.mp4", FrameRate: 1, clip: mediatest.Clip{GOPFrames: 9}},
+		{Name: "five-fps-replaced.mkv", FrameRate: 5, change: mediatest.UncopyableChanges["temporary_entropy"]},
 		{Name: "full-range.mkv", clip: mediatest.Clip{Filter: fullRange}, muxerOptions: "-color_range pc", change: openGOP},
 		{Name: "full-range-sps.mp4", clip: mediatest.Clip{Filter: "format=yuvj420p,setparams=colorspace=smpte170m"}},
 		{Name: "matrix-only.mp4", clip: mediatest.Clip{Filter: "setparams=colorspace=smpte170m"}},
@@ -103,8 +105,11 @@ func TestBrowsersPlayEveryFormatOfOriginal(t *testing.T) {
 		"AppleWebKit/537.36 Chrome/156.0 Safari/537.36": "original",
 		"AppleWebKit/605.1.15 Safari/604.1":             "360p", "AppleCoreMedia/1.0": "360p",
 	} {
-		response := sendRequest(t, http.MethodGet, gatewayURL+"/v1/titles/rotated-180.mp4/playlist.m3u8", nil, "User-Agent", userAgent)
-		require.Contains(t, string(response.Body), "/"+expectedTrack+"/", userAgent)
+		for _, id := range []string{"rotated-180.mp4", "one-fps-reordered.mp4"} {
+			response := sendRequest(t, http.MethodGet, gatewayURL+"/v1/titles/"+id+"/playlist.m3u8", nil, "User-Agent", userAgent)
+			require.Contains(t, string(response.Body), "/"+expectedTrack+"/", userAgent)
+			require.Equal(t, expectedTrack == "original", strings.Contains(string(response.Body), "/original/"), userAgent)
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [load-generator](load-generator.md) | The load generator |
 | [long-preroll](long-preroll.md) | The tail on real sources: pre-roll, stragglers and bursts |
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
+| [original-codecs](original-codecs.md) | Originals of more codecs, slides and MPEG-TS, and their fallback |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |
 | [originals](originals.md) | Originals |
 | [paired-segments](paired-segments.md) | One call and one commit for a GOP and its audio |

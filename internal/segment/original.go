@@ -18,6 +18,8 @@ type Original struct {
 	IsStandalone bool `json:"is_standalone,omitempty"`
 	// IsRotated means that players must apply the matrix in the init segment of TrackOriginal.
 	IsRotated bool `json:"is_rotated,omitempty"`
+	// HasOverlaps means that the segments of TrackOriginal have several track fragments, which not every player reads.
+	HasOverlaps bool `json:"has_overlaps,omitempty"`
 	// Refusals holds the reason for each copied track that the title lacks.
 	Refusals map[Track]string `json:"refusals,omitempty" output:"-"`
 }
@@ -39,7 +41,7 @@ func (m *Manifest) OmitAddedCopies(stored *Manifest) *Manifest {
 	m.Original.Tracks = slices.DeleteFunc(slices.Clone(m.Original.Tracks),
 		func(info TrackInfo) bool { return stored.FindTrack(info.Track) == nil })
 	if len(m.Original.Tracks) == 0 {
-		m.Original.IsStandalone, m.Original.IsRotated, m.Original.PairedAudio = false, false, 0
+		m.Original = Original{HasAlignedRenditions: m.Original.HasAlignedRenditions}
 	}
 	return m
 }

@@ -17,6 +17,7 @@
   | Negative composition offsets | 0, 0 | 0, 0 | An earlier run showed that ffmpeg then plays all video two frames late |
 
   A stop, or a delay of up to 2 s throughout the title, is worse than one wrong frame after a seek.
-- **Fix:** video with B-frames below 10 fps on average has no original, and is encoded. On a cluster that c36299b had filled, the 14 stored objects of
-  such an original kept their bytes after the upgrade, also with `--original-digest-only`.
-- **Test:** `TestSlowVideoWithBFramesHasNoOriginal`. The browser test now requires the exact frame at 1 fps, without B-frames.
+- **Fix:** at first such video had no original. It now has true durations in overlapping track fragments of one `moof`, which ends with an empty
+  one: see [original-codecs](../original-codecs.md#slides). On a cluster that c36299b had filled, the stored objects of such an original
+  kept their bytes after the upgrade, also with `--original-digest-only`.
+- **Test:** `TestSlowVideoWithBFramesKeepsTheDurationOfEachFrame`. The browser test requires the exact frame at 1 fps, with and without B-frames.

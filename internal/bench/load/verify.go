@@ -55,7 +55,7 @@ func (s *titleState) verifySegment(
 	expected := newGridExtent(id.Index, int(id.Index)+1 == track.SegmentCount)
 	if timeline := s.findTimeline(id.Track); timeline != nil {
 		expected.start, expected.end = timeline.GetStart(id.Index), timeline.GetStart(id.Index+1)
-		expected.hasPhase = id.Track.Kind() == segment.KindAudio
+		expected.hasPhase, expected.isOriginal = id.Track.Kind() == segment.KindAudio, id.Track == segment.TrackOriginal
 	}
 	if err := verifyMedia(initSegment, body, expected); err != nil {
 		return fmt.Errorf("%w: %s/%s/%d: %w", ErrWrongContent, titleID, track.Name, id.Index, err)
@@ -88,6 +88,8 @@ type extent struct {
 	start, end time.Duration
 	// hasPhase allows for copied audio, whose frames can all be up to one frame later than encoded ones.
 	isLast, hasPhase bool
+	// isOriginal allows the overlapping decode times of slow video with B-frames.
+	isOriginal bool
 }
 
 func newGridExtent(index uint32, isLast bool) extent {
@@ -105,9 +107,10 @@ func verifyMedia(initSegment, body []byte, expected extent) error {
 	}
 	first, last, timescale := samples[0], samples[len(samples)-1], uint64(track.Mdia.Mdhd.Timescale)
 	end, entries := first.DecodeTime, track.Mdia.Minf.Stbl.Stsd
+	canOverlap := expected.isOriginal && isPresentedWithoutGaps(samples)
 	isAVC := track.Mdia.Hdlr.HandlerType == "vide" && entries.HvcX == nil && entries.VpXX == nil && entries.Av01 == nil
 	for offset, sample := range samples {
-		if sample.DecodeTime != end {
+		if sample.DecodeTime != end && !canOverlap {
 			return fmt.Errorf("sample %d has decode time %d, expected %d", offset, sample.DecodeTime, end)
 		}
 		end += uint64(sample.Dur)
@@ -138,6 +141,19 @@ func verifyMedia(initSegment, body []byte, expected extent) error {
 	return nil
 }
 
+// isPresentedWithoutGaps reports whether each of samples is presented at the end of another, except the first.
+func isPresentedWithoutGaps(samples []mp4.FullSample) bool {
+	end := int64(samples[0].DecodeTime)
+	compareTimes := func(a, b mp4.FullSample) int { return cmp.Compare(a.PresentationTime(), b.PresentationTime()) }
+	for _, sample := range slices.SortedFunc(slices.Values(samples), compareTimes) {
+		if sample.PresentationTime() != end {
+			return false
+		}
+		end += int64(sample.Dur)
+	}
+	return true
+}
+
 func parseSamples(initSegment, body []byte) (track *mp4.TrakBox, samples []mp4.FullSample, err error) {
 	defer func() {
 		// mp4ff panics on a missing box, and on a sample beyond the end of mdat.
@@ -151,11 +167,13 @@ func parseSamples(initSegment, body []byte) (track *mp4.TrakBox, samples []mp4.F
 	}
 	for _, media := range file.Segments {
 		for _, fragment := range media.Fragments {
-			fragmentSamples, err := fragment.GetFullSamples(file.Moov.Mvex.Trex)
-			if err != nil {
-				return nil, nil, fmt.Errorf("malformed fMP4: %w", err)
+			for _, fragment.Moof.Traf = range fragment.Moof.Trafs {
+				fragmentSamples, err := fragment.GetFullSamples(nil)
+				if err != nil {
+					return nil, nil, fmt.Errorf("malformed fMP4: %w", err)
+				}
+				samples = append(samples, fragmentSamples...)
 			}
-			samples = append(samples, fragmentSamples...)
 		}
 	}
 	return file.Moov.Trak, samples, nil

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -292,24 +291,6 @@ func TestRemuxedRawStreamKeepsItsFrames(t *testing.T) {
 				require.Nil(t, title.Manifest.FindTrack(segment.TrackOriginal))
 			})
 		}
-	}
-}
-
-func TestSlowVideoWithBFramesHasNoOriginal(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		source      signal
-		hasOriginal bool
-	}{
-		{signal{extension: "mp4", frameRate: 9}, false},
-		{signal{extension: "mkv", videoFilter: "select='not(mod(n,9))'", options: h264Options + "-an"}, false},
-		{signal{extension: "mp4", frameRate: 9, options: mainOptions + "-bf 0"}, true},
-		{signal{extension: "mkv", frameRate: 10}, true},
-	} {
-		manifest := probeWithOriginal(t, test.source.generateSource(t)).Manifest
-		refusal := manifest.Original.Refusals[segment.TrackOriginal]
-		require.Equal(t, test.hasOriginal, manifest.FindTrack(segment.TrackOriginal) != nil, "%+v: %s", test.source, refusal)
-		require.Equal(t, !test.hasOriginal, strings.Contains(refusal, "expected at least 10 fps"), refusal)
 	}
 }
 

@@ -2,11 +2,14 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media"
@@ -183,5 +186,48 @@ func TestStoredVersionGainsAnOriginalWithoutOtherChanges(t *testing.T) {
 		probe, err = title.reprobeSource(t)
 		require.NoError(t, err)
 		require.Equal(t, title.Manifest.Original, probe.Manifest.Original)
+	}
+}
+
+func TestSlowVideoWithBFramesKeepsTheDurationOfEachFrame(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		options     string
+		hasOverlaps bool
+	}{
+		"one-fps.mp4":       {"-r 1 -g 9", true},
+		"nine-fps.mkv":      {"-r 9 -g 25", true},
+		"variable.mkv":      {`-vf select=lt(mod(n\,30)\,4)+eq(mod(n\,30)\,19) -fps_mode vfr -g 12`, true},
+		"hevc.mp4":          {"-r 2 " + hevcEncoder + ":keyint=15", true},
+		"no-reordering.mp4": {"-r 1 -g 9 -bf 0", false},
+		"ten-fps.mkv":       {"-r 10 -g 50", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			title := probeWithOriginal(t, generateFile(t, name, "-f lavfi -i testsrc2=s=96x64:r=30:d=20 %s", test.options))
+			title.requireExactVideo(t)
+			require.Equal(t, test.hasOverlaps, title.Manifest.Original.HasOverlaps)
+			if !test.hasOverlaps {
+				return
+			}
+			durations := map[int64]int64{}
+			for _, data := range title.remuxTrack(t, segment.TrackOriginal)[1:] {
+				box, err := mp4.DecodeBox(0, bytes.NewReader(data))
+				require.NoError(t, err)
+				for _, track := range box.(*mp4.MoofBox).Trafs {
+					decodeTime := int64(track.Tfdt.BaseMediaDecodeTime())
+					for _, sample := range cmp.Or(track.Trun, &mp4.TrunBox{}).Samples {
+						require.GreaterOrEqual(t, sample.CompositionTimeOffset, int32(0))
+						durations[decodeTime+int64(sample.CompositionTimeOffset)] = int64(sample.Dur)
+						decodeTime += int64(sample.Dur)
+					}
+				}
+			}
+			var end int64
+			for _, ticks := range slices.Sorted(maps.Keys(durations)) {
+				require.Equal(t, end, ticks)
+				end += durations[ticks]
+			}
+		})
 	}
 }

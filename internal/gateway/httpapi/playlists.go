@@ -37,8 +37,10 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 	if selection == playlist.SelectOriginal && manifest.FindTrack(segment.TrackOriginal) == nil {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
-	} else if selection != playlist.SelectOriginal &&
-		(!s.originals.CanOffer(title, manifest) || manifest.Original.IsRotated && ignoresRotation(c.request.UserAgent())) {
+	}
+	isApple := isApplePlayer(c.request.UserAgent())
+	mayNotPlay := manifest.Original.IsRotated && isApple || manifest.Original.HasOverlaps && (isApple || bounds.CannotAdapt)
+	if selection != playlist.SelectOriginal && (mayNotPlay || !s.originals.CanOffer(title, manifest)) {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
@@ -46,8 +48,8 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		s.View.GetLineage().GetLatest(), s.formatChildQuery(c))
 }
 
-// ignoresRotation reports whether userAgent is AVPlayer or WebKit, whose HLS is reported to ignore the matrix of a track.
-func ignoresRotation(userAgent string) bool {
+// isApplePlayer reports whether userAgent is AVPlayer or WebKit, whose HLS is reported to ignore the matrix of a track.
+func isApplePlayer(userAgent string) bool {
 	return strings.Contains(userAgent, "Apple") && !strings.Contains(userAgent, "Chrome/")
 }
 

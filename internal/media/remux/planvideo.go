@@ -14,7 +14,7 @@ const (
 	minFrameDuration = 16 * time.Millisecond
 	// maxVideoShortfall is the longest time from the end of the video to the end of the title.
 	maxVideoShortfall = 100 * time.Millisecond
-	// maxReorderedFrameInterval is that of 10 fps. With longer reordered frames, a seek in Chromium shows a neighbouring one.
+	// maxReorderedFrameInterval is that of 10 fps. Longer reordered frames need videoPlan.KeepsDurations.
 	maxReorderedFrameInterval = time.Second/10 + media.TimestampPrecision
 	// maxDelayTicks is the tolerance of hls.js. It ignores edit lists, and so expects each segment DelayTicks later than it plays.
 	maxDelayTicks = videoTimescale / 5
@@ -54,7 +54,8 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 		return track, newRefusal("the video ends at %s of %s", end, titleDuration)
 	}
 	p.FrameTicks = convertToTicks(video.SourceFrameDuration, videoTimescale)
-	if format.reorderDelay*p.FrameTicks <= maxDelayTicks {
+	p.KeepsDurations = video.ReorderDepth > 0 && video.EstimateFrameInterval() > maxReorderedFrameInterval
+	if !p.KeepsDurations && format.reorderDelay*p.FrameTicks <= maxDelayTicks {
 		p.DelayTicks = format.reorderDelay * p.FrameTicks
 	}
 	if track.Width, track.Height = computeDisplayWidth(video), video.Height; video.IsTransposed {
@@ -98,8 +99,6 @@ func checkPicture(video *media.Video, format videoFormat) error {
 		return newRefusal("the video decodes only with a workaround for x264 build %d", video.X264Build)
 	case video.HasUnorderedTimestamps:
 		return newRefusal("the container stamps frames in decoding order")
-	case video.ReorderDepth > 0 && video.EstimateFrameInterval() > maxReorderedFrameInterval:
-		return newRefusal("the video has B-frames at %.3g fps, expected at least 10 fps", 1/video.EstimateFrameInterval().Seconds())
 	case video.IsTransposed != (video.IsFlippedHorizontally != video.IsFlippedVertically):
 		return newRefusal("the video is mirrored")
 	case max(video.PixelAspectRatio, 1/video.PixelAspectRatio) > maxPixelAspectRatio:

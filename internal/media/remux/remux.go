@@ -66,6 +66,8 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 	}
 	if err != nil {
 		return nil, fmt.Errorf("copy segment %d of track %s: %w", index, track.Track, err)
+	} else if track.Track == segment.TrackOriginal {
+		return p.Video.buildFragment(index, samples)
 	}
 	return fragment.Build(index, samples)
 }

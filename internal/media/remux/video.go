@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
 // videoTimescale represents the frame times of all standard rates exactly.
@@ -23,6 +24,8 @@ type videoPlan struct {
 	FrameTicks int64
 	// DelayTicks is added to each composition time. The edit list of the init segment takes it off again.
 	DelayTicks int64
+	// KeepsDurations replaces DelayTicks for slow video: see keepDurations.
+	KeepsDurations bool `json:",omitempty"`
 	// Timescale is that of the segments. It is 0 for videoTimescale.
 	Timescale int64 `json:",omitempty"`
 	// ParameterSets holds the NAL units of the source's configuration record, for H.264 and HEVC.
@@ -126,7 +129,38 @@ func (p *videoPlan) buildSamples(pictures []picture, start, end int64, mode copy
 			DecodeTime: uint64(decodeTime), Data: current.data,
 		}
 	}
+	if p.KeepsDurations {
+		keepDurations(samples, p.convertToSegmentTicks(end))
+	}
 	return samples
+}
+
+// keepDurations gives each of samples the duration for which it is shown, by which Chromium selects the frame after a seek.
+// A decode time is the end of the previous sample, unless that would exceed a presentation time. The two then overlap.
+func keepDurations(samples []mp4.FullSample, end int64) {
+	times, limits := []int64{end}, make([]int64, len(samples)+1)
+	limits[len(samples)] = end
+	for index, sample := range slices.Backward(samples) {
+		times, limits[index] = append(times, sample.PresentationTime()), min(sample.PresentationTime(), limits[index+1]-1)
+	}
+	slices.Sort(times)
+	decodeTime := times[0]
+	for index := range samples {
+		sample, ticks := &samples[index], samples[index].PresentationTime()
+		rank, _ := slices.BinarySearch(times, ticks)
+		decodeTime = max(min(decodeTime, limits[index]), times[0])
+		sample.DecodeTime, sample.CompositionTimeOffset = uint64(decodeTime), int32(ticks-decodeTime)
+		sample.Dur = uint32(times[rank+1] - ticks)
+		decodeTime += int64(sample.Dur)
+	}
+}
+
+// buildFragment returns the segment at index, with the result of buildSamples.
+func (p *videoPlan) buildFragment(index uint32, samples []mp4.FullSample) ([]byte, error) {
+	if p.KeepsDurations {
+		return fragment.BuildOverlapping(index, samples)
+	}
+	return fragment.Build(index, samples)
 }
 
 // computeDecodeTimes returns the decode time of each picture, and then end. They are the
