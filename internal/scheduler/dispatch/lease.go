@@ -315,9 +315,16 @@ func (t *leaseTable) cancelAbandonedLeases(previous *viewer) {
 	}
 }
 
-// isNeededBy reports whether candidate demands the current segment. A background
-// window does not keep a foreground claim, which would run ahead of its rank.
+// isNeededBy reports whether candidate demands the current segment or the next: a player can have received the current one before
+// its worker reports it. A background window does not keep a foreground claim, which would run ahead of its rank.
 func (l *lease) isNeededBy(candidate *viewer) bool {
-	return candidate.findTier(l.nextIndex) <= max(l.Tier, demand.Soon) && slices.Contains(candidate.Tracks, l.Track) &&
-		!candidate.session.isWaiting()
+	index := l.nextIndex
+	if l.isEncoding() {
+		index = min(l.track.ready.FindMissing(index), l.Segments.End-1)
+	}
+	tier := candidate.findTier(index)
+	if index+1 < l.Segments.End {
+		tier = min(tier, candidate.findTier(index+1))
+	}
+	return tier <= max(l.Tier, demand.Soon) && slices.Contains(candidate.Tracks, l.Track) && !candidate.session.isWaiting()
 }

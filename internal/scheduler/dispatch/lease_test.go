@@ -309,3 +309,13 @@ func TestARunThatIsSlowerThanPlaybackKeepsItsSlack(t *testing.T) {
 		require.GreaterOrEqual(t, next.Interval, next.Cost)
 	}
 }
+
+func TestARunContinuesWhenItsPlayerHasReceivedASegmentThatTheWorkerHasNotReported(t *testing.T) {
+	h, stated := newSchedulerHarness(t, dispatch.Config{}), newDemand("a", 0, 1)
+	stated.Windows = []demand.Window{{Tier: demand.Soon, Range: segment.Range{Start: 20, End: 28}}}
+	h.stateDemand(1, stated)
+	require.Greater(t, h.requestClaims(1)[0].Segments.Len(), 2)
+	stated.Windows = []demand.Window{{Tier: demand.Soon, Range: segment.Range{Start: 21, End: 29}}}
+	h.stateDemand(1, stated)
+	require.Empty(t, h.truncations)
+}
