@@ -12,6 +12,11 @@ import (
 const (
 	// backgroundSegmentCount lets idle slots work ahead of a player that downloads faster than real time.
 	backgroundSegmentCount = 30
+	// soonSegmentCount lets one claim encode several segments, which then share their pre-roll.
+	soonSegmentCount = 8
+	// A player that reports no rate can play at the highest candidate rate. Its request ranks at
+	// most fastPlayheadMargin behind that playhead, which keeps it outside the must window.
+	fastPlayheadMargin = 5 * time.Second
 	// audioLeadCount keeps the ready audio ahead of the video. Shaka survives a refusal of video, but not of audio.
 	audioLeadCount = 5
 	// maxHeldAtSeek is the most requests of one track kind that a player has open when it seeks.
@@ -23,6 +28,8 @@ const (
 type estimate struct {
 	playhead
 	rateFilter rateFilter
+	// hasHint means that the latest request has reported a buffer length or a rate.
+	hasHint bool
 	// latestKey is the segment requested last, and requestedAt the time of the first attempt.
 	latestKey   segment.Key
 	requestedAt time.Duration
@@ -56,7 +63,7 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 		isSequential = false // The player has skipped a segment that it never received. After a timeout, it retries instead.
 	}
 	e.rateFilter.advancePositions(now, v.getDeliveredEnd(e))
-	if hint.HasBufferLength || hint.HasRate {
+	if e.hasHint = hint.HasBufferLength || hint.HasRate; e.hasHint {
 		e.rateFilter = rateFilter{}
 	} else if !isSequential {
 		e.rateFilter.observeSeek(key.Index, key.Title == e.latestKey.Title)
@@ -145,6 +152,9 @@ func (v *Viewer) computeDemandPosition(now time.Duration, e *estimate, blocking 
 		index, wait = blocking.key.Index, now-blocking.requestedAt
 	}
 	maxLead := min(cmp.Or(v.bufferLimit, demand.SoonHorizon), v.computeMaxLead(wait))
+	if !e.hasHint {
+		maxLead = min(maxLead, fastPlayheadMargin+max(segment.GetStart(index)-e.rateFilter.getFastestPosition(), 0))
+	}
 	position := max(v.estimatePosition(now, e), segment.GetStart(index)-scaleDuration(maxLead, e.getWindowRate()))
 	if v.IsStockPlayer() && wait >= maxPrefetchWait && index > e.runStart && !e.isThrottled(now) {
 		// A scheduler that first sees a playhead in a missing segment ranks it as a seek, behind all playing viewers.
@@ -172,14 +182,13 @@ func (v *Viewer) buildEstimatedDemand(now time.Duration, e *estimate) demand.Dem
 	if e.latestKey.Track.Kind() == segment.KindAudio {
 		end += audioLeadCount
 	} else {
-		// A soon window beyond the request causes more stalls than it prevents (journal/stock-players.md).
-		limits.soonEnd = min(limits.soonEnd, max(start, e.latestKey.Index)+1)
+		limits.soonEnd = min(limits.soonEnd, max(start, e.latestKey.Index)+soonSegmentCount)
 	}
 	rankedPlayhead := e.playhead
 	if fastPosition, fastRate := e.rateFilter.estimatePlayhead(); fastRate > 1 && start >= limits.mustEnd && !e.isThrottled(now) {
 		// An inferred rate can be wrong, so it ranks and widens the soon window but never adds must work.
 		position, rankedPlayhead.rate = min(max(position, fastPosition), segment.GetStart(start)), fastRate
-		limits.soonEnd = max(start+1, computeIndexCaps(position, fastRate, e.demandTitle, false).mustEnd)
+		limits.soonEnd = max(start+soonSegmentCount, computeIndexCaps(position, fastRate, e.demandTitle, false).mustEnd)
 	}
 	ahead := demand.Window{Tier: demand.Must, Range: segment.Range{Start: start, End: end}}
 	windows := appendCappedWindows(nil, limits, ahead)

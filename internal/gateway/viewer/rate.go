@@ -69,6 +69,8 @@ func (f *rateFilter) observeSkip(target time.Duration) {
 	}
 }
 
+func (f *rateFilter) getFastestPosition() time.Duration { return f.positions[len(f.positions)-1] }
+
 // estimatePlayhead returns the fastest candidate whose rate the viewer reaches with minRateProbability, or that of rate 1.
 func (f *rateFilter) estimatePlayhead() (position time.Duration, rate float64) {
 	offset := len(candidateRates) - 1

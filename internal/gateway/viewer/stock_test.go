@@ -125,3 +125,14 @@ func TestOnlyAPlayerThatHasReceivedVideoIsPlaying(t *testing.T) {
 	f.stateDemand(3*time.Second, 1)
 	require.Equal(t, demand.Playing, f.demands[IDCount].Session.Stage)
 }
+
+func TestAPrefetchStatesARunAndRanksAsAtTheHighestRate(t *testing.T) {
+	f := newStockFixture()
+	for index := range uint32(30) {
+		f.requestReady(index)
+		f.advanceTime(time.Second)
+	}
+	f.requestMissing(30, "")
+	require.Equal(t, []uint32{30, 31, 32, 33, 34, 35, 36, 37}, f.listIndexes(demand.Soon))
+	require.InDelta(t, 55, f.getVideoEstimate().Position.Seconds(), 1, "at rate 2 the buffer is empty")
+}
