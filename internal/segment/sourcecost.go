@@ -34,11 +34,19 @@ func (c SourceCosts) Append(cost SourceCost) SourceCosts {
 // Len returns the number of segments.
 func (c SourceCosts) Len() uint32 { return uint32(len(c) / sourceCostSize) }
 
+// decodedSizes holds SourceCost.Bytes for each stored size. A scheduler decodes several for every estimate.
+var decodedSizes = func() (sizes [math.MaxUint8 + 1]int64) {
+	for stored := range sizes {
+		sizes[stored] = int64(math.Exp2(float64(stored) / sizeStepsPerDoubling))
+	}
+	return sizes
+}()
+
 // Get returns the element at offset, which is below Len.
 func (c SourceCosts) Get(offset uint32) SourceCost {
 	stored := c[offset*sourceCostSize:]
 	return SourceCost{
-		Preroll: time.Duration(stored[0]) * prerollUnit, Bytes: int64(math.Exp2(float64(stored[1]) / sizeStepsPerDoubling)),
+		Preroll: time.Duration(stored[0]) * prerollUnit, Bytes: decodedSizes[stored[1]],
 	}
 }
 

@@ -57,6 +57,9 @@ func (s *Simulation) DescribeTitle(title *trace.Title) *segment.Manifest {
 		return manifest
 	}
 	manifest := &segment.Manifest{Duration: title.Duration}
+	for _, rendition := range segment.Renditions {
+		manifest.Tracks = append(manifest.Tracks, segment.TrackInfo{Track: rendition.Track})
+	}
 	for start := time.Duration(0); start < title.Duration; start += segment.Duration {
 		manifest.SourceCosts = manifest.SourceCosts.Append(segment.SourceCost{
 			Preroll: start - s.findGOP(title, start).start, Bytes: int64(title.Cost.BytesPerSecond * segment.Duration.Seconds()),
