@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	maxSchedulerCount = 64
-	maxDelay          = time.Second
-	maxLookAhead      = 24 * time.Hour
+	maxSchedulerCount   = 64
+	maxLargeWorkerCount = 10_000
+	maxDelay            = time.Second
+	maxLookAhead        = 24 * time.Hour
 	// minConcurrentEventsPerRoundTrip is the rate of trace events of about 6,000 viewers at the default round trip.
 	minConcurrentEventsPerRoundTrip = 0.15
 )
@@ -41,6 +42,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.DurationVar(&selected.LookAhead, "look-ahead", 0, "playback time that a baseline encodes ahead (default: as shipped)")
 	flags.IntVar(&selected.SchedulerCount, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&config.SlotsPerWorker, "worker-slots", 1, "slots of each worker")
+	flags.IntVar(&config.LargeWorkerCount, "large-workers", 0, "number of further workers with four cores, which use threads")
 	flags.Float64Var(&config.SpeedSpread, "speed-spread", 0, "largest deviation of a worker's speed from the mean, such as 0.3")
 	flags.DurationVar(&config.RoundTrip, "round-trip", simulator.DefaultRoundTrip, "network delay between any two nodes")
 	flags.DurationVar(&config.PublishDelay, "publish-delay", simulator.DefaultPublishDelay, "time from an encode to its commit")
@@ -81,7 +83,7 @@ func newSimulateCommand() *cobra.Command {
 		eventsPerRoundTrip := float64(len(config.Trace.Events)) * config.RoundTrip.Seconds() / (config.Trace.Duration.Seconds() + 1)
 		config.IsConcurrent = selected.IsProduction() && eventsPerRoundTrip >= minConcurrentEventsPerRoundTrip
 		config.Cluster = cluster.Cluster
-		config.Cluster.WorkerSlots *= config.SlotsPerWorker
+		config.Cluster.WorkerSlots = cluster.WorkerSlots*config.SlotsPerWorker + config.LargeWorkerCount*simulator.LargeWorkerSlots
 		if err := config.ApplyHardware(*hardware); err != nil {
 			return err
 		}
@@ -109,6 +111,8 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 		return fmt.Errorf("--round-trip is %s, expected %s to %s", config.RoundTrip, time.Microsecond, maxDelay)
 	case !(config.SpeedSpread >= 0 && config.SpeedSpread < 1):
 		return fmt.Errorf("--speed-spread is %g, expected at least 0 and below 1", config.SpeedSpread)
+	case config.LargeWorkerCount < 0 || config.LargeWorkerCount > maxLargeWorkerCount:
+		return fmt.Errorf("--large-workers is %d, expected 0 to %d", config.LargeWorkerCount, maxLargeWorkerCount)
 	case config.PublishDelay < 0 || config.PublishDelay > maxDelay:
 		return fmt.Errorf("--publish-delay is %s, expected 0 to %s", config.PublishDelay, maxDelay)
 	case config.DemandDelay < 0 || config.DemandDelay > maxDelay:

@@ -12,10 +12,19 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
+// LargeWorkerSlots is the number of slots and cores of a large worker.
+const LargeWorkerSlots = 4
+
+// threadExponent gives four threads the measured 2.8-fold speed.
+const threadExponent = 0.75
+
 // Machine is one worker process, from its start until it is killed.
 type Machine struct {
 	// ID is unique within a simulation: a restarted worker is a new Machine.
 	ID int
+	// SlotCount is also the number of cores. Only a large worker uses threads.
+	SlotCount int
+	IsLarge   bool
 	*Loop
 
 	simulation *Simulation
@@ -35,19 +44,23 @@ type Machine struct {
 // Encode is one attempt at one segment or part.
 type Encode struct {
 	Work
-	// BusyTime is the slot time spent up to the last suspension, cancellation or completion.
+	// BusyTime is the single-threaded slot time of the work up to the last suspension, cancellation or completion.
 	BusyTime time.Duration
 
 	machine   *Machine
 	cost      time.Duration
 	onEncoded func()
-	// endsAt is zero unless the encode is running.
+	// speed is relative to one thread with a core of its own. It and endsAt are zero unless the encode is running.
+	speed       float64
 	endsAt      time.Duration
 	isSuspended bool
 }
 
 func (s *Simulation) startMachine(workerIndex int) {
 	machine := &Machine{ID: len(s.machines), Loop: s.workerLoops[workerIndex%len(s.workerLoops)], simulation: s}
+	if machine.SlotCount, machine.IsLarge = s.SlotsPerWorker, workerIndex < s.LargeWorkerCount; machine.IsLarge {
+		machine.SlotCount = LargeWorkerSlots
+	}
 	machine.costFactor = 1 / (1 + s.SpeedSpread*(2*math.Mod(0.5+float64(workerIndex)*math.Phi, 1)-1))
 	machine.random = rand.New(rand.NewPCG(uint64(machine.ID), 0))
 	s.machines, s.latestMachines[workerIndex] = append(s.machines, machine), machine
@@ -76,6 +89,8 @@ type Work struct {
 	// IsContinuation means that the machine has just encoded the previous segment in the same job.
 	IsContinuation bool
 	Tier           demand.Tier
+	// ThreadCount is 1 if it is zero.
+	ThreadCount int
 }
 
 func (w Work) selectMediaTime() (start, end time.Duration) {
@@ -87,16 +102,14 @@ func (w Work) selectMediaTime() (start, end time.Duration) {
 func (m *Machine) StartEncode(work Work, onEncoded func()) *Encode {
 	encode := &Encode{Work: work, machine: m, cost: m.drawCost(work), onEncoded: onEncoded}
 	m.encodes = append(m.encodes, encode)
-	encode.updateProgress()
+	m.shareCores()
 	return encode
 }
 
 // addPauses changes the number of faults that pause the machine.
 func (m *Machine) addPauses(count int) {
 	m.pauseCount += count
-	for _, encode := range m.encodes {
-		encode.updateProgress()
-	}
+	m.shareCores()
 	deferred := m.deferred
 	m.deferred = nil
 	for _, action := range deferred {
@@ -117,7 +130,7 @@ func (e *Encode) IsComplete() bool { return e.BusyTime == e.cost }
 // SetSuspended stops or resumes the encode, which keeps its progress.
 func (e *Encode) SetSuspended(isSuspended bool) {
 	e.isSuspended = isSuspended
-	e.updateProgress()
+	e.machine.shareCores()
 }
 
 // Stop cancels the encode. The publish of a complete encode continues.
@@ -135,19 +148,42 @@ func (e *Encode) Stop() {
 	}
 }
 
-// updateProgress starts or stops the use of CPU to match the state of the encode and its machine.
-func (e *Encode) updateProgress() {
+// shareCores sets the speed of each encode. Running encodes have an equal share of the cores for each thread.
+func (m *Machine) shareCores() {
+	var threadSum float64
+	for _, encode := range m.encodes {
+		threadSum += encode.countRunningThreads()
+	}
+	for _, encode := range m.encodes {
+		speed := math.Pow(encode.countRunningThreads(), threadExponent)
+		if m.IsLarge {
+			speed *= min(float64(m.SlotCount)/threadSum, 1)
+		}
+		encode.setSpeed(speed)
+	}
+}
+
+func (e *Encode) countRunningThreads() float64 {
+	if e.isSuspended || !e.machine.IsRunning() {
+		return 0
+	}
+	return float64(max(e.ThreadCount, 1))
+}
+
+func (e *Encode) setSpeed(speed float64) {
 	m := e.machine
-	switch shouldRun := !e.isSuspended && m.IsRunning(); {
-	case shouldRun && e.endsAt == 0:
-		e.endsAt = m.now + e.cost - e.BusyTime
-		m.RunAfter(e.cost-e.BusyTime, func() {
+	if speed == e.speed {
+		return
+	} else if e.speed > 0 {
+		e.BusyTime = e.cost - time.Duration(e.speed*float64(e.endsAt-m.now))
+	}
+	if e.speed, e.endsAt = speed, 0; speed > 0 {
+		e.endsAt = m.now + time.Duration(float64(e.cost-e.BusyTime)/speed)
+		m.RunAfter(e.endsAt-m.now, func() {
 			if e.endsAt == m.now {
 				e.Stop()
 				e.onEncoded()
 			}
 		})
-	case !shouldRun && e.endsAt != 0:
-		e.BusyTime, e.endsAt = e.cost-(e.endsAt-m.now), 0
 	}
 }

@@ -34,9 +34,10 @@ const concurrentGatewayCount, concurrentWorkerLoopCount = 4, 2
 type Config struct {
 	// Trace has only synthetic and calibrated titles.
 	Trace *trace.Trace
-	// Cluster.WorkerSlots is a multiple of SlotsPerWorker.
-	Cluster        report.Cluster
-	SlotsPerWorker int
+	// Cluster.WorkerSlots is a multiple of SlotsPerWorker, plus LargeWorkerSlots for each of LargeWorkerCount.
+	Cluster          report.Cluster
+	SlotsPerWorker   int
+	LargeWorkerCount int
 	// SpeedSpread makes the speeds of the workers uniform within 1 - SpeedSpread and 1 + SpeedSpread.
 	SpeedSpread float64
 	// RoundTrip is the network delay between any two nodes, and between a viewer and its gateway.
@@ -63,6 +64,11 @@ type Config struct {
 	OnEncode func(at time.Duration, encode *Encode)
 	// OnDemand, if set, is called with the trace time and the answer of each statement of demand.
 	OnDemand func(at time.Duration, owner *viewer.Viewer, statuses WindowStatuses)
+}
+
+// CountWorkers returns the number of workers, with the large ones.
+func (c *Config) CountWorkers() int {
+	return c.LargeWorkerCount + (c.Cluster.WorkerSlots-LargeWorkerSlots*c.LargeWorkerCount)/c.SlotsPerWorker
 }
 
 // Policy receives what the store and the workers would tell a scheduler. Its methods run on the main loop.
@@ -151,7 +157,7 @@ func newSimulation(config Config) *Simulation {
 	s := &Simulation{
 		Config: config, Loop: &Loop{networkDelay: config.RoundTrip / 2},
 		ready:          make([][len(segment.Renditions)]segment.IndexSet, len(config.Trace.Titles)),
-		latestMachines: make([]*Machine, config.Cluster.WorkerSlots/config.SlotsPerWorker),
+		latestMachines: make([]*Machine, config.CountWorkers()),
 	}
 	for stream, indexes := range config.Cluster.ReadyAtStart {
 		s.ready[stream.TitleIndex][stream.Track.Ordinal()] = slices.Clone(indexes)

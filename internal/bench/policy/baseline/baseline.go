@@ -75,7 +75,7 @@ func New(simulation *simulator.Simulation, rules Rules) simulator.Policy {
 func (s *scheduler) AddGateway(*simulator.Loop) simulator.RequestHandler { return s }
 
 func (s *scheduler) AddWorker(machine *simulator.Machine) {
-	for range s.simulation.SlotsPerWorker {
+	for range machine.SlotCount {
 		s.freeSlots = append(s.freeSlots, machine)
 	}
 	s.fillSlots()

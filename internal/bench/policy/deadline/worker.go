@@ -30,15 +30,19 @@ type job struct {
 func (c *cluster) AddWorker(machine *simulator.Machine) {
 	simulation := c.simulation
 	added := &worker{cluster: c, machine: machine, jobs: map[claim.ID]*job{}}
-	added.core = slots.NewManager(slots.Config{
-		Name: fmt.Sprintf("worker-%d", machine.ID), SlotCount: simulation.SlotsPerWorker,
+	config := slots.Config{
+		Name: fmt.Sprintf("worker-%d", machine.ID), SlotCount: machine.SlotCount,
 		SchedulerCount: c.SchedulerCount, Settings: simulation.Cluster.Encoder,
-	}, added)
+	}
+	if machine.IsLarge {
+		config.CoreCount = machine.SlotCount
+	}
+	added.core = slots.NewManager(config, added)
 	c.workers = append(c.workers, added)
 	for index := range c.schedulers {
 		added.core.Connect(machine.Now(), index)
 	}
-	phase := computeTickPhase(machine.ID, simulation.Cluster.WorkerSlots/simulation.SlotsPerWorker)
+	phase := computeTickPhase(machine.ID, simulation.CountWorkers())
 	machine.RunEvery(phase, claim.TickInterval, func() bool {
 		if machine.IsRunning() {
 			added.core.Tick(machine.Now())
@@ -63,9 +67,9 @@ func (w *worker) getFirstSegment(started claim.Claim) trace.SegmentID {
 	return trace.SegmentID{Stream: stream, Index: started.Segments.Start}
 }
 
-func (w *worker) StartJob(started claim.Claim, _ int) {
+func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	w.jobs[started.ID] = &job{nextParts: started.NextParts}
-	work := simulator.Work{Segment: w.getFirstSegment(started), Part: started.Part, Tier: started.Tier}
+	work := simulator.Work{Segment: w.getFirstSegment(started), Part: started.Part, Tier: started.Tier, ThreadCount: threadCount}
 	readTime := w.machine.DrawReadTime()
 	if readTime == 0 {
 		w.startEncode(started.ID, work)
