@@ -6,12 +6,8 @@ import (
 	"github.com/dimora/playhead/client"
 )
 
-const (
-	// commitTimeFactor makes the store the limit if its commits cause half of the wait that saturates remuxes.
-	commitTimeFactor = 2
-	// limitingRemuxLoad is below 1, because admission keeps the load of the workers just below that.
-	limitingRemuxLoad = 0.8
-)
+// limitingRemuxLoad is below 1, because admission keeps the load of the workers just below that.
+const limitingRemuxLoad = 0.8
 
 // Remuxes measures the calls to workers, whose latency includes the source and the store.
 type Remuxes struct {
@@ -19,9 +15,10 @@ type Remuxes struct {
 	commits Meter
 }
 
-// AddCommit records the time for which a call has waited for the store.
-func (r *Remuxes) AddCommit(commitTime time.Duration) {
-	r.commits.addOperation(commitTimeFactor*commitTime)
+// AddCommit records that a call of the given latency has waited commitTime for the store.
+// Only its excess over the rest of the call counts, because a worker that lacks CPU time is slow in every step.
+func (r *Remuxes) AddCommit(commitTime, latency time.Duration) {
+	r.commits.addOperation(2 * max(commitTime-(latency-commitTime), 0))
 }
 
 // FindLimit returns the client.Status.AdmissionLimit for which newcomers wait. remuxLoad is that of demand.Backpressure.

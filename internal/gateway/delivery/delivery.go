@@ -82,7 +82,7 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position time.Dura
 		if err != nil {
 			return nil, false, err
 		}
-		operation := o.config.Meter.StartOperation()
+		operation, calledAt := o.config.Meter.StartOperation(), time.Now()
 		result, err := o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
 			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(track), Index: key.Index, StoredDigests: storedDigests,
 		}, position)
@@ -91,7 +91,7 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position time.Dura
 			o.config.Meter.EndOperation(operation, err == nil)
 		}
 		if result.CommitTime > 0 {
-			o.config.Meter.AddCommit(result.CommitTime)
+			o.config.Meter.AddCommit(result.CommitTime, time.Since(calledAt))
 		}
 		return result.Segments, result.IsCommitted, err
 	}

@@ -7,8 +7,12 @@ import (
 	"github.com/dimora/playhead/internal/gateway/capacity"
 )
 
-// maxRemuxPacingTime is the time for which a newcomer to an original is postponed before it is refused.
-const maxRemuxPacingTime = time.Second
+const (
+	// maxRemuxPacingTime is the time for which a newcomer to an original is postponed before it is refused.
+	maxRemuxPacingTime = time.Second
+	// cpuLimitRetention covers the time for which admission keeps the load below that at which the CPU delay showed.
+	cpuLimitRetention = 45 * time.Second
+)
 
 func (s *session) mayRemux() bool { return s != nil && (s.isAdmittedToOriginal || s.HasPlayed()) }
 
@@ -58,7 +62,7 @@ func (t *Table) HasRemuxWaiters() bool {
 func (t *Table) FindRemuxLimit() string {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	if t.starts.remuxWaitEnd <= time.Since(t.createdAt) || t.starts.peakDelay > pacingDelay {
+	if now := time.Since(t.createdAt); now >= t.starts.remuxWaitEnd || now < t.starts.cpuLimitEnd {
 		return ""
 	}
 	return t.Remuxes.FindLimit(t.starts.remuxLoad)

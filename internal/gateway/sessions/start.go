@@ -70,6 +70,8 @@ type startLimiter struct {
 	remuxWaitEnd time.Duration
 	// remuxLoad is the demand.Backpressure.RemuxLoad of the latest such refusal.
 	remuxLoad float64
+	// cpuLimitEnd is cpuLimitRetention after the latest mean CPU delay above pacingDelay.
+	cpuLimitEnd time.Duration
 	// egress is Table.Egress.
 	egress *capacity.Meter
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
@@ -194,6 +196,9 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
+	if t.starts.cpuDelay.Mean > pacingDelay.Seconds() {
+		t.starts.cpuLimitEnd = now + cpuLimitRetention
+	}
 	maps.DeleteFunc(t.starts.suspensionExpiries, func(_ uint64, expiry time.Duration) bool { return now >= expiry })
 	t.starts.suspendExcessLocked(now, cpuDelay)
 	if t.starts.pacingTime += ramp.UpdateInterval; max(cpuDelay, turnDelay) <= pacingDelay {
