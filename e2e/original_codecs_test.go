@@ -19,8 +19,8 @@ const (
 
 // writeNoise writes 768x432 video whose bit rate options determine, and a tone.
 func writeNoise(t *testing.T, path, options string) {
-	runProgram(t, "ffmpeg", append(strings.Fields("-v error -f lavfi -i color=gray:s=192x108:r=10,noise=c0s=40:allf=t,scale=768:432 "+
-		"-f lavfi -i sine -threads 2 "+options), path)...)
+	const inputs = "-v error -f lavfi -i color=gray:s=192x108:r=10,noise=c0s=40:allf=t,scale=768:432 -f lavfi -i sine -threads 2 "
+	runProgram(t, "ffmpeg", append(strings.Fields(inputs+options), path)...)
 }
 
 // This test is not parallel, because it requires real-time playback.

@@ -77,7 +77,8 @@ func (title *testTitle) requireExactAudio(t *testing.T) {
 	const decodeAudio = "-vn -af atrim=start_sample=48000:end_sample=96000,astats=metadata=1:measure_overall=none," +
 		"ametadata=print:file=- -f null -"
 	listLevels := func(data []byte) (levels []string) {
-		for line := range strings.Lines(string(runFFmpeg(t, nil, "-xerror -i %s %s", writeTemporaryFile(t, "input", data), decodeAudio))) {
+		output := runFFmpeg(t, nil, "-xerror -i %s %s", writeTemporaryFile(t, "input", data), decodeAudio)
+		for line := range strings.Lines(string(output)) {
 			if strings.HasPrefix(line, "frame:") {
 				levels = nil
 			} else if name, value, _ := strings.Cut(line, "="); strings.HasSuffix(name, "RMS_level") {
@@ -122,7 +123,8 @@ func TestOriginalsOfEachCodecHaveTheFramesOfTheirSource(t *testing.T) {
 func TestGapInCopiedOpusOrSurroundAudioIsSilent(t *testing.T) {
 	t.Parallel()
 	for _, options := range []string{"aac -ac 6", "aac -ac 8", "aac -ac 4", "libopus", "libopus -ac 6 -frame_duration 40"} {
-		complete := writeTemporaryFile(t, "film.mkv", generateFilm(t, "mkv", "-c:v libx264 -preset ultrafast -af pan=stereo|c0=c0|c1=c0 -c:a "+options))
+		complete := writeTemporaryFile(t, "film.mkv",
+			generateFilm(t, "mkv", "-c:v libx264 -preset ultrafast -af pan=stereo|c0=c0|c1=c0 -c:a "+options))
 		title := probeWithOriginal(t, generateFile(t, "mkv", `-i %s -c copy -bsf:a noise=drop=between(pts*tb\,2.5\,3.5)`, complete))
 		samples := decodeSamples(t, slices.Concat(title.remuxTrack(t, firstAudioTrack.ToCopied())...))
 		require.InDelta(t, 5*48000, len(samples), 2000, options)
@@ -153,7 +155,7 @@ func TestSegmentThatNoEncodeCanReplaceEndsTheCopy(t *testing.T) {
 	title := probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond})
 	samples, err := fragment.ParseSamples(title.remuxTrack(t, segment.TrackOriginal)[1+4])
 	require.NoError(t, err)
-	keyframe := data[bytes.Index(data, samples[0].Data):][:len(samples[0].Data)]
+	keyframe := data[max(bytes.Index(data, samples[0].Data), 0):][:len(samples[0].Data)]
 
 	const frameTypeFlag = 0x04
 	keyframe[0] |= frameTypeFlag
@@ -230,4 +232,19 @@ func TestSlowVideoWithBFramesKeepsTheDurationOfEachFrame(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTransportPacketWithAnErrorGetsAReplacement(t *testing.T) {
+	t.Parallel()
+	const packetBytes, videoHeader, errorFlag = 188, "\x47\x01\x00", 0x80
+	title := indexWithOriginal(t, generateFilm(t, "ts", "-c:v libx264 -g 40 -an"))
+	offset := len(title.file.data) / packetBytes / 2 * packetBytes
+	for !bytes.HasPrefix(title.file.data[offset:], []byte(videoHeader)) {
+		offset += packetBytes
+	}
+	title.file.data[offset+1] |= errorFlag
+	segments, isReplaced := title.buildOriginal(t)
+	require.Len(t, isReplaced, 1)
+	_, hashes := hashFrames(t, slices.Concat(segments...), "-fps_mode passthrough")
+	require.Len(t, hashes, 150)
 }

@@ -58,7 +58,7 @@ func isApplePlayer(userAgent string) bool {
 var nonAdaptivePlayers = regexp.MustCompile(
 	`Lavf|mpv|Kodi|VLC|GStreamer|ExoPlayer|AndroidXMedia|Dalvik|stagefright|Roku|Tizen|Web0S|HbbTV`)
 
-// isMediaElement recognizes the native HLS of Chromium, which stops at a change of codec. A proxy can remove some of these headers.
+// isMediaElement recognizes the native HLS of Chromium, which stops at a change of codec. A proxy can remove a header.
 func isMediaElement(header http.Header) bool {
 	return header.Get("Sec-Fetch-Dest") == "video" || header.Get("Range") != "" ||
 		strings.HasSuffix(header.Get("Accept-Encoding"), "*;q=0")

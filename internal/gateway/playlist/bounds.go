@@ -31,7 +31,7 @@ func (b Bounds) allowsOriginal(original *segment.TrackInfo) bool {
 	if b.CannotAdapt {
 		maxBitsPerSecond = startBitsPerSecond
 	}
-	return computeHeight(original) <= cmp.Or(b.Max, math.MaxInt) && !(b.CannotAdapt && original.NeedsFallback()) &&
+	return computeHeight(original) <= cmp.Or(b.Max, math.MaxInt) && (!b.CannotAdapt || !original.NeedsFallback()) &&
 		original.ComputeDeclaredPeak() <= cmp.Or(b.MaxBitsPerSecond, maxBitsPerSecond)
 }
 

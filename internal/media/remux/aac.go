@@ -49,7 +49,7 @@ func (c aacCodec) configure(record []byte) (format audioFormat, _ error) {
 		return format, newRefusal("the sample rate is %d Hz, expected at most %d", c.audio.SampleRate, maxSampleRate)
 	}
 	c.plan.ChannelCount = configuration.ChannelConfiguration
-	format.codec, format.channelCount = "mp4a.40.2", int(configuration.NrChannels())
+	format.codec, format.channelCount = "mp4a.40.2", configuration.NrChannels()
 	format.addTo = func(track *mp4.TrakBox) error { return track.SetAACDescriptorFromConfig(configuration) }
 	return format, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/audioframes"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/problem"
@@ -67,7 +68,8 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	require.Equal(t, "19328fb70aa7ade264304a80f1e13a5e08d088104780d5047bf0a4da67a6b567", segment.ComputeDigest(rescaled).String())
 
 	track := &segment.TrackInfo{
-		Track: segment.NewTrack(segment.KindAudio, 0).ToCopied(), FrameRate: segment.FrameRate{Frames: 44100, Seconds: media.AACFrameSamples},
+		Track:     segment.NewTrack(segment.KindAudio, 0).ToCopied(),
+		FrameRate: segment.FrameRate{Frames: 44100, Seconds: media.AACFrameSamples},
 	}
 	audio, err := fixedPlan.BuildSegment(newFixedSource([]byte{0x21}, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
 	require.NoError(t, err)
@@ -95,7 +97,20 @@ func FuzzPacketsAndConfigurations(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, packetErr := fixedPlan.BuildSegment(newFixedSource(data, 2002), fixedManifest, fixedTrack, 1)
 		_, configurationErr := new(videoPlan).parseConfiguration(data)
-		for _, err := range []error{packetErr, configurationErr} {
+		errs := []error{packetErr, configurationErr}
+		for _, name := range []string{"hevc", "vp9", "av1"} {
+			plan, source := videoPlan{Codec: name}, newFixedSource(data, 0)
+			source.Description.Video.PixelAspectRatio = 1
+			format, err := plan.newCodec(source).configure(data)
+			if err == nil {
+				_, _ = plan.buildInit(source.Description.Video, format)
+			}
+			_, packetErr := plan.newCodec(source).convertPacket(data, 0)
+			errs = append(errs, err, packetErr)
+		}
+		opus := (&audioPlan{Codec: "opus"}).newCodec(&media.Audio{SampleRate: opusSampleRate, FrameStep: opusFrameSamples})
+		_, opusErr := opus.configure(data)
+		for _, err := range append(errs, opusErr, opus.checkFrames([]audioframes.Frame{{Data: data}, {}})) {
 			require.True(t, err == nil || problem.GetCode(err).IsPermanent(), "%v", err)
 		}
 	})

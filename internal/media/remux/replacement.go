@@ -32,7 +32,8 @@ func (p *Plan) BuildReplacement(source *Source, track *segment.TrackInfo, index 
 	start, end := p.Video.findBounds(source, track.Starts, int(index))
 	pictures := make([]picture, len(samples))
 	for offset, sample := range samples {
-		pictures[offset] = picture{data: sample.Data, ticks: sample.PresentationTime() - p.Video.DelayTicks, isKeyframe: sample.IsSync()}
+		ticks := sample.PresentationTime() - p.Video.DelayTicks
+		pictures[offset] = picture{data: sample.Data, ticks: ticks, isKeyframe: sample.IsSync()}
 	}
 	// Firefox configures a new decoder with only the in-band parameter sets, and keeps it for the copied segments that follow.
 	pictures[0].data = h264.InsertParameterSets(pictures[0].data, p.Video.ParameterSets)

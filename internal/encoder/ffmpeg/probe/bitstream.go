@@ -84,7 +84,8 @@ func (s Scanner) examineBitstream(ctx context.Context, report *streamReport) err
 func (s Scanner) readHEVCLengthSize(ctx context.Context) error {
 	video := s.Description.Video
 	arguments := []string{
-		"-of", "json", "-select_streams", s.Description.FormatSelector(&video.Stream), "-show_data", "-show_entries", "stream=extradata",
+		"-of", "json", "-select_streams", s.Description.FormatSelector(&video.Stream),
+		"-show_data", "-show_entries", "stream=extradata",
 	}
 	if s.Description.Format != media.FormatFLV { // FLV has no header.
 		arguments = append(arguments, "-nofind_stream_info")

@@ -65,7 +65,7 @@ func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pa
 	return track
 }
 
-// indexesEverySubtitle reports whether page has a cue point with a duration for each block of the track with the TrackEntry entry.
+// indexesEverySubtitle reports whether page has a cue point with a duration for each block of the TrackEntry entry.
 // The format does not require that. ffmpeg always writes them, and the statistics of other muxers state the number of blocks.
 func (m *Metadata) indexesEverySubtitle(entry element, page []byte) bool {
 	cues := slices.DeleteFunc(slices.Collect(container.DecodeSamples(page)),

@@ -36,7 +36,7 @@ func (i Index) ReadCodecConfiguration(loadPage container.PageLoader, streamIndex
 	} else if record := entries.findBox("Opus").skipBytes(audioEntryBytes[0]).findBox("dOps"); record != nil {
 		return record, nil
 	}
-	return nil, fmt.Errorf("%w: stream %d has no unencrypted sample entry with a known configuration", container.ErrUnsupported, streamIndex)
+	return nil, fmt.Errorf("%w: stream %d has no known unencrypted sample entry", container.ErrUnsupported, streamIndex)
 }
 
 // findAudioConfiguration returns the AudioSpecificConfig in the children of an stsd box, or nil.

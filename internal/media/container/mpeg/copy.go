@@ -61,7 +61,7 @@ func (i CopyIndex) FindExcerpt(
 	isAudio := timeRange.Kind == segment.KindAudio
 	err = i.scanSamples(reader, intervals.Offset, timeRange.Stream.ID, func(sample container.Sample) bool {
 		sample.IsKeyframe = isAudio || sample.Offset == intervals.Offset
-		return selection.AddSample(sample) && !(isAudio && sample.PTS > selection.End)
+		return selection.AddSample(sample) && (!isAudio || sample.PTS <= selection.End)
 	})
 	return &container.Excerpt{Samples: selection.GetSamples(), Timescale: timescale}, err
 }
@@ -76,14 +76,14 @@ func (i CopyIndex) scanSamples(reader *container.Reader, offset, pid int64, visi
 	var sample container.Sample
 	for ; offset+transportPacketBytes <= reader.Size(); offset += int64(packetSize) {
 		packet, err := reader.ReadRange(offset, transportPacketBytes)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		} else if packetSize == 0 || packet[0] != transportSyncByte {
+		case packetSize == 0 || packet[0] != transportSyncByte:
 			return fmt.Errorf("%w: no transport packet starts at offset %d", container.ErrUnsupported, offset)
-		} else if parsePID(packet) != pid || packet[3]&payloadFlag == 0 {
+		case parsePID(packet) != pid || packet[3]&payloadFlag == 0:
 			continue
-		}
-		if packet[1]&unitStartFlag != 0 {
+		case packet[1]&unitStartFlag != 0:
 			var head [maxHeaderBytes]byte
 			copy(head[:], packet[min(findPayloadOffset(packet), len(packet)):])
 			if fields := findTimestampFields(head[:]); fields != nil {
@@ -191,6 +191,6 @@ func (i CopyIndex) readAudioConfiguration(loadPage container.PageLoader, streamI
 		return nil, fmt.Errorf("%w: %w", container.ErrUnsupported, err)
 	}
 	return &aac.AudioSpecificConfig{
-		ObjectType: header.ObjectType, ChannelConfiguration: header.ChannelConfig, SamplingFrequency: int(header.Frequency()),
+		ObjectType: header.ObjectType, ChannelConfiguration: header.ChannelConfig, SamplingFrequency: header.Frequency(),
 	}, nil
 }
