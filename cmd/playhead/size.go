@@ -35,6 +35,8 @@ type sizeResult struct {
 	Stored      sizing.Prediction  `json:"stored"`
 	DigestOnly  sizing.Prediction  `json:"digest_only"`
 	Preparation sizing.Preparation `json:"preparation"`
+	// LargeWorkerCount workers of sizing.LargeWorkerCoreCount cores are needed in addition to either prediction.
+	LargeWorkerCount int `json:"large_worker_count"`
 }
 
 func newSizeCommand() *cobra.Command {
@@ -119,7 +121,7 @@ func (o *sizeOptions) printPrediction(command *cobra.Command) error {
 		return fmt.Errorf("--original-share is %v, but no sampled title has an original", scenario.OriginalShare)
 	}
 	result := sizeResult{
-		Sample: sample, Scenario: scenario,
+		Sample: sample, Scenario: scenario, LargeWorkerCount: sample.CountLargeWorkers(scenario),
 		Stored: sample.PredictResources(scenario, false), DigestOnly: sample.PredictResources(scenario, true),
 	}
 	result.Preparation = sample.PredictPreparation(
@@ -135,9 +137,12 @@ func describeSize(text *report, result sizeResult) {
 	text.addRow("Sampled", fmt.Sprintf("%d of %s titles, of which %d failed",
 		sample.PlayableCount+sample.FailedCount, humanize.Comma(int64(sample.TitleCount)), sample.FailedCount))
 	text.addRow("With an original", formatCount(sample.OriginalCount))
-	text.addRow("Slow", formatCount(sample.SlowCount))
+	text.addRow("Slow", formatCount(len(sample.SlowTitles)))
 	text.addRow("Audience", fmt.Sprintf("%s viewers, %.4g%% on originals, %.4g%% hits",
 		humanize.Comma(int64(scenario.ViewerCount)), 100*scenario.OriginalShare, 100*scenario.HitRatio))
+	if len(sample.SlowTitles) > 0 {
+		describeSlowTitles(text, result)
+	}
 	if len(counts) > 0 {
 		text.startTable("TITLES", "REASON FOR NO ORIGINAL")
 	}
@@ -164,6 +169,19 @@ func describeSize(text *report, result sizeResult) {
 	addStep("onboard", steps.Onboard)
 	addStep("index", steps.Index)
 	addStep("warm --slow", steps.WarmSlow)
+}
+
+func describeSlowTitles(text *report, result sizeResult) {
+	text.addRow("Large workers", fmt.Sprintf("%d more, with %d cores each, for the seeks in slow titles that are not warm",
+		result.LargeWorkerCount, sizing.LargeWorkerCoreCount))
+	text.startTable("SLOW TITLE", "SEEK ON ONE CORE", "ON A LARGE WORKER", "REMEDY")
+	for _, title := range result.Sample.SlowTitles {
+		remedy := "large workers, or warm it"
+		if title.NeedsWarming {
+			remedy = "warm it"
+		}
+		text.addRow(title.Name, fmt.Sprintf("%.1f s", title.SeekSeconds), fmt.Sprintf("%.1f s", title.LargeWorkerSeconds), remedy)
+	}
 }
 
 func formatEstimate(count float64) string { return humanize.Comma(int64(math.Round(count))) }

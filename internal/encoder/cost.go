@@ -9,9 +9,6 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// seekPartCount is the number of parts for which segment.IndexRecord.SeekTime is computed.
-const seekPartCount = 4
-
 // CostEstimator is an Encoder that knows the CPU time of an encode without running it.
 type CostEstimator interface {
 	// EstimateCosts returns the time for each segment of job.
@@ -68,6 +65,6 @@ func estimateSeekShare(manifest *segment.Manifest, track segment.Track, index ui
 		Factors: manifest.CostFactors, Costs: manifest.SourceCosts, MeanBytes: manifest.SourceCosts.ComputeMeanBytes(),
 	}
 	preroll, work := model.DescribePreroll(index), model.ComputeSegmentWork(track, index)
-	startWork := preroll.ComputeMaxStartWork(segment.PartUnits - segment.PartUnits/seekPartCount)
-	return (startWork + work/seekPartCount) / (preroll.ComputeStartWork(0) + work)
+	startWork := preroll.ComputeMaxStartWork(segment.PartUnits - segment.PartUnits/segment.SeekPartCount)
+	return (startWork + work/segment.SeekPartCount) / (preroll.ComputeStartWork(0) + work)
 }

@@ -28,12 +28,15 @@ const (
 	maxSeekTime = 3 * time.Second
 )
 
+// SeekPartCount is the number of parts for which IndexRecord.SeekTime is computed.
+const SeekPartCount = 4
+
 // IndexRecord is the result of a read of the whole source. It is published after the manifest that the read has yielded.
 type IndexRecord struct {
 	// Damage names the missing or damaged parts of the source. It is empty if there are none.
 	Damage      string `json:"damage,omitempty"`
 	HasOriginal bool   `json:"has_original,omitempty"`
-	// SeekTime is the time in which one core of the worker encodes the last quarter of the costliest
+	// SeekTime is the time in which one core of the worker encodes the costliest part of the costliest
 	// segment, and SegmentTime that for a segment within a run. Both are zero without video.
 	SeekTime    time.Duration `json:"seek_time_ns,omitempty"`
 	SegmentTime time.Duration `json:"segment_time_ns,omitempty"`

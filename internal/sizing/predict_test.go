@@ -2,8 +2,11 @@ package sizing
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
 )
 
 func TestHitsSaveRemuxesOnlyIfOriginalsAreStored(t *testing.T) {
@@ -39,7 +42,7 @@ func TestEncodesAreStoredInBothModes(t *testing.T) {
 }
 
 func TestPreparationScalesTheMeasuredTitlesToTheArchive(t *testing.T) {
-	sample := Sample{PlayableCount: 10, SlowCount: 4}
+	sample := Sample{PlayableCount: 10, SlowTitles: make([]SlowTitle, 4)}
 	for range 10 {
 		sample.indexing.addTitle(usage{elapsedSeconds: 30, sourceRequestCount: 2500}, 1)
 	}
@@ -48,4 +51,17 @@ func TestPreparationScalesTheMeasuredTitlesToTheArchive(t *testing.T) {
 	require.Equal(t, Step{TitleCount: 1000, Seconds: 150, SourceRequestCount: 2_500_000}, steps.Index)
 	require.Equal(t, Step{TitleCount: 400, Seconds: 8000, SourceRequestCount: 80_000}, steps.WarmSlow)
 	require.InDelta(t, 30, sample.PredictPreparation(10, 200).Index.Seconds, 1e-9, "a pass uses one slot")
+}
+
+func TestLargeWorkersServeOnlyTheSlowTitlesThatTheyCanEncodeInTime(t *testing.T) {
+	longGOP := segment.IndexRecord{SeekTime: 4050 * time.Millisecond, SegmentTime: time.Second}
+	sample := Sample{PlayableCount: 11, OriginalCount: 1, SlowTitles: []SlowTitle{
+		describeSlowTitle("long GOP", false, longGOP), describeSlowTitle("with an original", true, longGOP),
+		describeSlowTitle("4320p", false, segment.IndexRecord{SeekTime: 6 * time.Second, SegmentTime: 9 * time.Second}),
+	}}
+	require.InDelta(t, 2, sample.SlowTitles[0].LargeWorkerSeconds, 1e-6)
+	require.True(t, sample.SlowTitles[2].NeedsWarming)
+	// 80 viewers of the first title make two seeks a second, which keep four workers busy.
+	require.Equal(t, 9, sample.CountLargeWorkers(Scenario{ViewerCount: 1600, OriginalShare: 0.5}))
+	require.Zero(t, sample.CountLargeWorkers(Scenario{ViewerCount: 1600, HitRatio: 1}))
 }

@@ -62,7 +62,7 @@ func (s *Sample) PredictPreparation(titleCount, slotCount int) Preparation {
 	return Preparation{
 		SlotCount: slotCount, Onboard: s.onboarding.scale(factor, min(onboardParallelism, titleCount)),
 		Index:    s.indexing.scale(factor, min(slotCount, titleCount)),
-		WarmSlow: s.warming.scale(factor*float64(s.SlowCount)/max(s.warming.TitleCount, 1), slotCount),
+		WarmSlow: s.warming.scale(factor*float64(len(s.SlowTitles))/max(s.warming.TitleCount, 1), slotCount),
 	}
 }
 
@@ -85,7 +85,9 @@ func (s *Sample) addPreparation(ctx context.Context, title *probedTitle) error {
 	}
 	if !record.IsSlow() {
 		return nil
-	} else if s.SlowCount++; s.SlowCount > maxWarmedTitleCount {
+	}
+	s.SlowTitles = append(s.SlowTitles, describeSlowTitle(title.name, len(title.probe.Manifest.Original.Tracks) > 0, record))
+	if len(s.SlowTitles) > maxWarmedTitleCount {
 		return nil
 	}
 	tracks := playlist.ListDefaultEncodes(title.probe.Manifest)

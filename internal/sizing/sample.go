@@ -42,12 +42,11 @@ type Config struct {
 
 // Sample describes a uniform sample of the titles in a source.
 type Sample struct {
-	TitleCount    int `json:"title_count"`
-	PlayableCount int `json:"playable_count"`
-	FailedCount   int `json:"failed_count"`
-	OriginalCount int `json:"original_count"`
-	// SlowCount counts the titles of segment.IndexRecord.IsSlow.
-	SlowCount int `json:"slow_count"`
+	TitleCount    int         `json:"title_count"`
+	PlayableCount int         `json:"playable_count"`
+	FailedCount   int         `json:"failed_count"`
+	OriginalCount int         `json:"original_count"`
+	SlowTitles    []SlowTitle `json:"slow_titles"`
 	// CountsByRefusal counts the playable titles without an original.
 	CountsByRefusal map[string]int `json:"refusal_counts"`
 
@@ -65,7 +64,7 @@ func MeasureSample(ctx context.Context, config Config) (*Sample, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the source: %w", err)
 	}
-	sample := &Sample{TitleCount: titleCount, CountsByRefusal: map[string]int{}}
+	sample := &Sample{TitleCount: titleCount, SlowTitles: []SlowTitle{}, CountsByRefusal: map[string]int{}}
 	var playableNames []string
 	for _, name := range names {
 		hasOriginal, err := sample.addTitle(ctx, config, name)
