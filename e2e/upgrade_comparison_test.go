@@ -145,6 +145,9 @@ func TestUpgradeKeepsOnlyVersionsWithTheSameOutput(t *testing.T) {
 			played.encodeMissingSegments(t, gateway, number)
 			title, err := gateway.GetTitle(t.Context(), name)
 			require.NoError(t, err)
+			if stored.Original != nil {
+				stored.Original.Codecs = stored.Original.Codec // That release had no such member.
+			}
 			require.Equal(t, []any{stored.Version, stored.Original, stored.SubtitleTracks},
 				[]any{title.Version, title.Original, title.SubtitleTracks})
 		}
