@@ -50,6 +50,7 @@ func runChaos(t *testing.T, arguments string) (result checker.Result) {
 const (
 	purgeArguments        = "--scenario purge --seed 3 --duration 6s"
 	valuePurgeArguments   = purgeArguments + " --fake-segment-bytes 200"
+	mergeArguments        = restoreArguments + " --cold-tier directory --fake-segment-bytes 200"
 	restoreArguments      = "--scenario restore --seed 3 --duration 10s --load 0.4"
 	rejoinArguments       = "--scenario rejoin --seed 3 --load 0.4"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
@@ -68,6 +69,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"purge":              {arguments: purgeArguments},
 		"purge-values":       {arguments: valuePurgeArguments},
 		"restore":            {arguments: restoreArguments, minFaultCount: 2},
+		"restore-merged":     {arguments: mergeArguments, counters: []string{"playhead_store_cold_merges_total"}, minFaultCount: 2},
 		"power-loss":         {arguments: powerLossArguments},
 		"paused-worker":      {arguments: pausedWorkerArguments},
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
@@ -126,6 +128,8 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
+		failpoint.PurgeKeepsShards:      {purgeArguments, checker.Retirement},
+		failpoint.MergeDeletesPacks:     {mergeArguments, checker.Durability},
 		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},
 		failpoint.PurgeOfAllTitles:      {purgeArguments, checker.Durability},
 	} {

@@ -25,6 +25,7 @@ const (
 )
 
 var sampledCounters = []string{
+	"playhead_store_cold_merges_total",
 	"playhead_scheduler_splits_total", "playhead_parts_started_total", "playhead_joins_started_total",
 	"playhead_source_peer_failures_total", "playhead_store_cold_moved_bytes_total", "playhead_store_cold_read_bytes_total",
 	"playhead_consensus_snapshots_installed_total",
