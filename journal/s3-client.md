@@ -57,5 +57,5 @@ ciphertext. A test confirmed that this served a deleted chunk, which would have 
 The setting is the SDK's own variable, `AWS_EC2_METADATA_DISABLED=false`, because every command and child process that opens S3 already takes its
 credentials from the environment. Unset, it means disabled, unlike in the SDK. It was tested against a mock on loopback only.
 
-Uploads send `Content-MD5`, which every server knows. A trailing CRC would stream, but needs support by the server. The cost is that a store node holds
-a pack of up to 128 MiB in memory during its upload.
+Uploads send `Content-MD5`, which every server knows. A trailing CRC would stream, but needs support by the server. That holds the object in memory, so
+the cold tier omits it: 16 moves of 128 MiB would take 2 GiB, and each pack is read back and compared anyway.

@@ -50,7 +50,8 @@ func TestEntryLimitMovesValuesOfTitlesThatAreNotPinned(t *testing.T) {
 			entries = append(entries, c.publishValues(fmt.Sprint(number), 30*round, 30*round+30)...)
 		}
 		c.waitUntil(func() bool {
-			return int(c.client.GetPool().GetNewestState().GetEntryCount()) == len(pinned)+len(entries) && c.countUnpackedEntries() <= maxCount
+			return int(c.client.GetPool().GetNewestState().GetEntryCount()) == len(pinned)+len(entries) &&
+				c.countUnpackedEntries() <= maxCount
 		}, "the entries are within the limit")
 	}
 	require.Empty(t, c.listPackNames(pinned))
@@ -59,7 +60,8 @@ func TestEntryLimitMovesValuesOfTitlesThatAreNotPinned(t *testing.T) {
 
 func TestUnwatchedTitleMovesByAge(t *testing.T) {
 	directory := t.TempDir()
-	runInVirtualTime(t, 1, func(config *store.Config) { config.ColdTier, config.ColdAge = directory, time.Minute }, func(c *testCluster) {
+	configure := func(config *store.Config) { config.ColdTier, config.ColdAge = directory, time.Minute }
+	runInVirtualTime(t, 1, configure, func(c *testCluster) {
 		old := c.publishValues("old", 0, 5)
 		time.Sleep(45 * time.Second)
 		recent := c.publishValues("recent", 0, 5)
@@ -103,7 +105,7 @@ func TestBackupReadsIdenticalBytesAfterItsPacksHaveMerged(t *testing.T) {
 	c.retireTitle("a")
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
 	require.Empty(t, listPackFiles(directory))
-	c.waitUntil(func() bool { return c.getStatus().ColdTier.PackCount+c.getStatus().ColdTier.StoredBytes == 0 }, "no pack is counted")
+	c.waitUntil(func() bool { return c.getStatus().ColdTier.PackCount+c.getStatus().ColdTier.StoredBytes == 0 }, "the totals are 0")
 }
 
 func TestStatusNamesTheMissingPackOfAList(t *testing.T) {

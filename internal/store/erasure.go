@@ -17,19 +17,23 @@ import (
 const (
 	// erasureInterval is the delay between two erasures that no purge waits for.
 	erasureInterval = 30 * time.Second
+	// erasureIdleFactor keeps those to a tenth of the time while a retention policy purges many titles.
+	erasureIdleFactor = 9
 	// maxFollowerDelay bounds the wait for a reachable member, which needs a snapshot if the log is erased before it has applied it.
 	maxFollowerDelay = 2 * time.Second
 )
 
 // runErasures completes the purges that nobody waits for.
 func (s *server) runErasures(ctx context.Context) {
-	for wait.Sleep(ctx, erasureInterval) == nil {
+	for delay := erasureInterval; wait.Sleep(ctx, delay) == nil; {
 		if s.consensus.GetStatus().Reason != "" {
 			continue
 		}
+		startTime := time.Now()
 		if err := s.eraseRetiredValues(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("could not erase purged values from the log and the index", "error", err)
 		}
+		delay = max(erasureInterval, erasureIdleFactor*time.Since(startTime))
 	}
 }
 

@@ -37,7 +37,8 @@ type s3Store struct {
 	budget      retryBudget
 	bucket      string
 	// prefix is empty or ends with "/".
-	prefix string
+	prefix         string
+	streamsUploads bool
 }
 
 func (*s3Store) IsRemote() bool { return true }

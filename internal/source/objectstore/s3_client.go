@@ -18,7 +18,7 @@ const (
 )
 
 // openS3 returns the store at BUCKET[/PREFIX]. It sends no request.
-func openS3(bucketPath string) (Store, error) {
+func openS3(bucketPath string, streamsUploads bool) (Store, error) {
 	bucket, prefix, _ := strings.Cut(bucketPath, "/")
 	if err := s3utils.CheckValidBucketName(bucket); err != nil {
 		return nil, fmt.Errorf("expected s3://BUCKET[/PREFIX], with credentials in the environment: %w", err)
@@ -35,7 +35,7 @@ func openS3(bucketPath string) (Store, error) {
 		return nil, err
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
-	store := &s3Store{credentials: adapter, transport: transport, bucket: bucket, prefix: prefix}
+	store := &s3Store{credentials: adapter, transport: transport, bucket: bucket, prefix: prefix, streamsUploads: streamsUploads}
 	return store, store.selectRegion(adapter.endpoint, adapter.endpoint.region)
 }
 

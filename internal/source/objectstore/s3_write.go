@@ -25,7 +25,7 @@ const (
 func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
 	_, _ = s.sendHeadRequest(ctx, name) // It finds the bucket's region, because content cannot be sent twice.
 	options := minio.PutObjectOptions{
-		PartSize: uploadPartBytes, DisableMultipart: size >= 0 && size <= maxSingleUploadBytes, SendContentMd5: true,
+		PartSize: uploadPartBytes, DisableMultipart: size >= 0 && size <= maxSingleUploadBytes, SendContentMd5: !s.streamsUploads,
 	}
 	if _, err := s.loadClients().writer.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options); err != nil {
 		return fmt.Errorf("upload %q: %w", name, err)

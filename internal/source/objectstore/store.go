@@ -137,12 +137,14 @@ type Config struct {
 	IsStrict bool
 	// HasNoTimeouts makes the calls of a directory wait for a slow or hung file system, whatever their context.
 	HasNoTimeouts bool
+	// StreamsUploads makes Put omit the checksum for which S3 needs the whole object in memory. The caller reads the object back.
+	StreamsUploads bool
 }
 
 // Open returns the store that config selects. The location need not be reachable yet.
 func Open(config Config) (Store, error) {
 	if bucketPath, isS3 := strings.CutPrefix(config.Location, s3Scheme); isS3 {
-		return openS3(bucketPath)
+		return openS3(bucketPath, config.StreamsUploads)
 	}
 	store := &directoryStore{
 		Config: config, absoluteLocation: mounts.MakeAbsolute(config.Location),

@@ -82,7 +82,8 @@ func (c *Client) measureReclaimedUsage(ctx context.Context) (map[model.NodeID]in
 func (c *Client) selectForRetention(
 	ctx context.Context, policy *storepb.RetentionPolicy,
 ) (selected []*storepb.TitleUsage, err error) {
-	selector, pins := &storepb.TitleSelector{MinUnwatchedUs: max(policy.MinUnwatchedUs, 1), ListsReplacedFirst: true}, NewPinSet(policy)
+	selector := &storepb.TitleSelector{MinUnwatchedUs: max(policy.MinUnwatchedUs, 1), ListsReplacedFirst: true}
+	pins := NewPinSet(policy)
 	titles, err := c.listFirstTitles(ctx, selector, maxRetentionCandidates, func(title *storepb.TitleUsage) bool {
 		return title.TitleId != "" && !pins.Contains(title.TitleId) // A version without an ID is a key record, or may be pinned.
 	})

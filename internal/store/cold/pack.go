@@ -103,7 +103,8 @@ func encodeTable(name model.PackName, titleID string, entries []model.Entry) (mo
 
 func describePack(name model.PackName, encodedTable []byte, dataBytes int) model.Pack {
 	return model.Pack{
-		PackName: name, Size: len(encodedTable) + dataBytes, TableSize: len(encodedTable), TableDigest: segment.ComputeDigest(encodedTable),
+		PackName: name, Size: len(encodedTable) + dataBytes, TableSize: len(encodedTable),
+		TableDigest: segment.ComputeDigest(encodedTable),
 	}
 }
 

@@ -62,7 +62,9 @@ type candidate struct {
 
 // newCandidate excludes the metadata of key records, which have no title ID and always stay on the nodes.
 func newCandidate(title index.Title, pins admin.PinSet, movesMetadata bool) candidate {
-	return candidate{Title: title, isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: movesMetadata && title.ID != ""}
+	return candidate{
+		Title: title, isPinned: title.ID != "" && pins.Contains(title.ID), includesMetadata: movesMetadata && title.ID != "",
+	}
 }
 
 func selectOrder(movesMetadata bool) index.Order {

@@ -145,7 +145,9 @@ func callDetached[Result any](ctx context.Context, call func() (Result, error)) 
 
 // New returns a Tier that moves nothing until Run is called.
 func New(config Config) (*Tier, error) {
-	objects, err := objectstore.Open(objectstore.Config{Location: config.Location, MayBeEmpty: true, IsStrict: true})
+	objects, err := objectstore.Open(objectstore.Config{
+		Location: config.Location, MayBeEmpty: true, IsStrict: true, StreamsUploads: true,
+	})
 	t := &Tier{
 		Config: config, index: config.Consensus.GetIndex(), objects: objects, tables: newTableCache(),
 		concurrentReads: semaphore.NewWeighted(maxConcurrentReads),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/data/shardlog"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -49,7 +50,7 @@ func (r *Reclaimer) freeRecordedShards(ctx context.Context) error {
 	history := r.index.GetState().GetHistory()
 	checkComplete := func() (bool, error) {
 		startIndex, err := r.index.GetFreedStartIndex()
-		return startIndex <= r.freedIndex && history.AppliedIndex >= r.position.AppliedIndex && !history.HasDivergedFrom(r.position), err
+		return startIndex <= r.freedIndex && containsPosition(history, r.position), err
 	}
 	isComplete, err := checkComplete()
 	if isComplete && err == nil {
@@ -69,6 +70,10 @@ func (r *Reclaimer) freeRecordedShards(ctx context.Context) error {
 	}
 	r.freedIndex, r.position, r.isFollowing = history.AppliedIndex, history.GetPosition(), true
 	return nil
+}
+
+func containsPosition(history model.History, position model.Position) bool {
+	return history.AppliedIndex >= position.AppliedIndex && !history.HasDivergedFrom(position)
 }
 
 func (r *Reclaimer) freeShardsThrough(ctx context.Context, logIndex uint64) error {

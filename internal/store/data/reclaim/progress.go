@@ -95,7 +95,7 @@ func (s *progressSaver) saveProgress(r *Reclaimer) error {
 	files := r.listFileProgress()
 	// The progress can depend on lookups in a later state than r.position.
 	header, history := progressHeader{FreedIndex: r.freedIndex, Position: r.position}, r.index.GetState().GetHistory()
-	if history.AppliedIndex >= r.position.AppliedIndex && !history.HasDivergedFrom(r.position) {
+	if containsPosition(history, r.position) {
 		header.Position = history.GetPosition()
 	}
 	encoded, _ := binary.Append(make([]byte, 4), binary.BigEndian, header) // Both types have a fixed size.

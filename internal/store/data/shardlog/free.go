@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,7 +20,7 @@ func (r Record) GetMaxAllocatedBytes() int64 { return int64(r.Size + min(r.Size,
 // size less the disk space that was freed. After an error, only Reclaim can tell what remains of the record.
 func (l *Log) FreeRecord(record Record) (wasteBytes int64, err error) {
 	id, start, end := record.Address.GetFile(), record.Address.GetOffset(), record.getEndOffset()
-	mutex := &l.freeMutexes[id%FileID(len(l.freeMutexes))]
+	mutex := l.getFreeMutex(id)
 	mutex.Lock()
 	defer mutex.Unlock()
 	extent := l.GetExtent(id)
@@ -44,7 +45,14 @@ func (l *Log) FreeRecord(record Record) (wasteBytes int64, err error) {
 		wasteBytes = int64(headerSize+record.Size) - max(roundDown(end)-roundUp(start), 0)
 		return scanner.zeroRange(start, end)
 	})
-	return wasteBytes, cmp.Or(err, l.RemoveFileIfEmpty(id))
+	if err = cmp.Or(err, l.RemoveFileIfEmpty(id)); err != nil && l.GetExtent(id).Size == 0 {
+		return 0, nil // Reclaim has removed the file meanwhile.
+	}
+	return wasteBytes, err
+}
+
+func (l *Log) getFreeMutex(id FileID) *sync.Mutex {
+	return &l.freeMutexes[id%FileID(len(l.freeMutexes))]
 }
 
 // RemoveFileIfEmpty deletes a closed file whose records are all freed. No hole covers its last, partial block.

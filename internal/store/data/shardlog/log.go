@@ -53,7 +53,7 @@ type Log struct {
 	// Small shards have their own queue, so that they never wait for a large write.
 	smallAppends, largeAppends chan pendingAppend
 	writers                    sync.WaitGroup
-	// freeMutexes, selected by FileID, let the last of the records that share a block see that the others are freed.
+	// freeMutexes, selected by FileID, keep FreeRecord from seeing a record that is partly freed.
 	freeMutexes [61]sync.Mutex
 	// OnAppend is optional, and is set before the first Append. It is called for each synced record before an Extent includes it.
 	OnAppend func(Record)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -94,7 +95,7 @@ func (l *Log) useScanner(extent Extent, bufferBytes int, use func(*extentScanner
 		return err
 	}
 	defer file.Close()
-	err = use(&extentScanner{file: file, extent: extent, buffer: make([]byte, bufferBytes)})
+	err = use(&extentScanner{freeMutex: l.getFreeMutex(extent.File), file: file, extent: extent, buffer: make([]byte, bufferBytes)})
 	if info, statError := file.Stat(); statError == nil {
 		l.updateFile(extent.File, func(state *fileState) {
 			if state.size > 0 && info.Size() >= state.size { // Otherwise the file is removed, or has grown since.
@@ -147,9 +148,10 @@ func (l *Log) forgetFile(id FileID) {
 }
 
 type extentScanner struct {
-	file   *os.File
-	extent Extent
-	buffer []byte
+	freeMutex *sync.Mutex
+	file      *os.File
+	extent    Extent
+	buffer    []byte
 	// deadEnd is the end of the last unreferenced record that the scan has met.
 	deadEnd int64
 }
@@ -225,6 +227,8 @@ func (s *extentScanner) seek(offset int64, whence int) (int64, error) {
 // punchHole frees the whole blocks between start and end. It also zeroes the parts of unreferenced
 // records that share a block with a live one, so that no purged byte stays in the file.
 func (s *extentScanner) punchHole(start, end int64) error {
+	s.freeMutex.Lock()
+	defer s.freeMutex.Unlock()
 	if err := s.zeroRange(roundUp(start), roundDown(end)); err != nil {
 		return err
 	}

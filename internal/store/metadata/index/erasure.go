@@ -13,8 +13,8 @@ import (
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
-// maxSeparateCompactions is the number of title versions above which one compaction of all their keys is cheaper.
-const maxSeparateCompactions = 32
+// titleCompactionBytes is about what the compaction of one title version rewrites, at any size of the index.
+const titleCompactionBytes = 128 << 20
 
 // ErrSnapshotOpen means that a snapshot keeps the values of retired title versions on the disk.
 var ErrSnapshotOpen = errors.New("another store node is copying the index")
@@ -62,7 +62,7 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		for _, title := range titles {
 			ranges = append(ranges, pebble.KeyRange{Start: encodeTombstoneKey(title), End: encodeTitleEnd(title)})
 		}
-		if len(ranges) > maxSeparateCompactions {
+		if int64(len(ranges))*titleCompactionBytes > db.Metrics().Total().TablesSize {
 			ranges = []pebble.KeyRange{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
 		}
 		if err := x.config.Join(currentDirectory).EraseDeletedKeys(ctx, db, ranges...); err != nil {

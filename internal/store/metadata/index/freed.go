@@ -43,7 +43,8 @@ func (tx *transaction) recordFreedShards(old model.Entry, successor *model.Place
 	tx.freedCount++
 	tx.changes.HasFreedShards = true
 	isFinal := successor == nil || failpoint.IsActive(failpoint.FreeWithoutAbort)
-	tx.put(binary.BigEndian.AppendUint32(encodeFreedKey(tx.state.AppliedIndex), tx.freedCount), freed.AppendTo(appendBool(nil, isFinal)))
+	key := binary.BigEndian.AppendUint32(encodeFreedKey(tx.state.AppliedIndex), tx.freedCount)
+	tx.put(key, freed.AppendTo(appendBool(nil, isFinal)))
 }
 
 // trimFreedShards runs at the start of each log entry.
@@ -72,7 +73,7 @@ func (x *Index) GetFreedStartIndex() (logIndex uint64, err error) {
 	return logIndex, err
 }
 
-// ScanFreedShards yields the records of the log entries after afterIndex, through throughIndex, under the contract of ScanEntries.
+// ScanFreedShards yields the records of the log entries in (afterIndex, throughIndex], under the contract of ScanEntries.
 func (x *Index) ScanFreedShards(afterIndex, throughIndex uint64) iter.Seq2[FreedShards, error] {
 	readRecord := func(_ *pebble.DB, iterator *pebble.Iterator) (FreedShards, bool, error) {
 		defer iterator.Next()

@@ -12,7 +12,8 @@ import (
 )
 
 // MergePacks replaces the records of the packs MergedIDs with that of a pending pack, which lists them and is durable in the
-// tier with TierID. The merged packs stay in the tier, so the index of a backup still finds them. Outcomes are those of CommitPack.
+// tier with TierID. The merged packs stay in the tier, so the index of a backup still finds them.
+// Outcomes are those of CommitPack.
 type MergePacks struct {
 	model.Pack
 	TierID    uint64

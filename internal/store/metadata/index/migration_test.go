@@ -24,7 +24,8 @@ func TestMigrationOfFormat7SurvivesACrashAtEachWrite(t *testing.T) {
 		title := segment.TitleVersion{TitleHash: number / 2, Version: segment.Version(number)}
 		var commands []index.Command
 		for segmentIndex := range uint32(50 * number) {
-			commands = append(commands, index.Commit{Key: title.Key(segment.Track720p, segmentIndex), Size: 900, Upload: x.newUpload(1, 1, 1)})
+			key := title.Key(segment.Track720p, segmentIndex)
+			commands = append(commands, index.Commit{Key: key, Size: 900, Upload: x.newUpload(1, 1, 1)})
 		}
 		for packID := range number % 7 {
 			begin, commit := newMove(packID+1, model.Entry{Key: title.Key(segment.Track720p, uint32(packID))})

@@ -72,6 +72,20 @@ func (m referenceIndex) checkTitle(t *rapid.T, x *testIndex, title segment.Title
 	require.Equal(t, expected, readySets)
 }
 
+func (m referenceIndex) mergePacks(t *rapid.T, x *testIndex, title segment.TitleVersion) {
+	records, err := x.ListPacks(title)
+	if require.NoError(t, err); len(records) < 2 {
+		return
+	}
+	begin, merge := newMerge(x.GetState().AppliedIndex, records[:rapid.IntRange(2, len(records)).Draw(t, "count")]...)
+	x.applyAll(begin, merge)
+	for key, entry := range m.entries {
+		if entry.Pack != nil && slices.Contains(merge.MergedIDs, entry.Pack.ID) {
+			m.entries[key] = merge.NewEntry(key)
+		}
+	}
+}
+
 func TestIndexAgreesWithModel(t *testing.T) {
 	titles := []segment.TitleVersion{{}, {Version: 1}, testTitle, {TitleHash: math.MaxUint64, Version: math.MaxUint64}}
 	rapid.Check(t, func(t *rapid.T) {
@@ -116,20 +130,7 @@ func TestIndexAgreesWithModel(t *testing.T) {
 					m.entries[entry.Key] = commit.NewEntry(entry.Key)
 				}
 			},
-			"merge": func(t *rapid.T) {
-				title := rapid.SampledFrom(titles).Draw(t, "merged title")
-				records, err := x.ListPacks(title)
-				if require.NoError(t, err); len(records) < 2 {
-					return
-				}
-				begin, merge := newMerge(x.GetState().AppliedIndex, records[:rapid.IntRange(2, len(records)).Draw(t, "count")]...)
-				x.applyAll(begin, merge)
-				for key, entry := range m.entries {
-					if entry.Pack != nil && slices.Contains(merge.MergedIDs, entry.Pack.ID) {
-						m.entries[key] = merge.NewEntry(key)
-					}
-				}
-			},
+			"merge": func(t *rapid.T) { m.mergePacks(t, x, rapid.SampledFrom(titles).Draw(t, "merged title")) },
 			"reopen": func(t *rapid.T) {
 				require.NoError(t, x.Flush())
 				require.NoError(t, x.Close())

@@ -147,11 +147,10 @@ func (x *Index) ScanEntries(from segment.Key) iter.Seq2[model.Entry, error] {
 }
 
 func readEntryRecord(_ *pebble.DB, iterator *pebble.Iterator) (model.Entry, bool, error) {
-	if !isAtEntry(iterator) {
-		_, err := skipTitle(iterator)
-		return model.Entry{}, false, err
-	}
 	defer iterator.Next()
+	if !isAtEntry(iterator) {
+		return model.Entry{}, false, nil // A title version has few pack records, and a seek costs more than they do.
+	}
 	entry, err := decodeCurrentEntry(iterator)
 	return entry, true, err
 }

@@ -27,15 +27,16 @@ const tierID = 1
 func (p *process) runColdOperation(title segment.TitleVersion) {
 	state, pack := p.storage.Index.GetState(), model.Pack{PackName: model.PackName{Title: title, ID: p.random.Uint64() | 1}}
 	records, _ := p.storage.Index.ListPacks(title)
-	if state.ColdTier.ID == 0 {
-		p.node.propose(func([]index.Result) {}, index.SetColdTier{ID: tierID})
-	} else if len(records) > 1 {
+	switch {
+	case state.ColdTier.ID == 0:
+		p.propose(func([]index.Result) {}, index.SetColdTier{ID: tierID})
+	case len(records) > 1:
 		merge, stored := index.MergePacks{Pack: pack, TierID: tierID}, storedPack{}
 		for _, record := range records {
 			merge.MergedIDs, stored.listed = append(merge.MergedIDs, record.ID), append(stored.listed, record.PackName)
 		}
 		p.storePack(state, pack.PackName, stored, merge)
-	} else {
+	default:
 		for entry, err := range p.storage.Index.ScanTitleEntries(title) {
 			if entries := []model.Entry{entry}; err == nil && p.random.IntN(2) == 0 {
 				pack.ID = p.random.Uint64() | 1
@@ -50,7 +51,8 @@ func (p *process) runColdOperation(title segment.TitleVersion) {
 // storePack repeats each of its two commands much later, as the log can.
 func (p *process) storePack(state *model.State, name model.PackName, stored storedPack, commit index.Command) {
 	self, _ := state.FindMember(p.id)
-	begin, restoreCount := index.BeginPack{PackName: name, Node: p.id, Nonce: self.Nonce, StartIndex: state.AppliedIndex}, p.restoreCount
+	begin := index.BeginPack{PackName: name, Node: p.id, Nonce: self.Nonce, StartIndex: state.AppliedIndex}
+	restoreCount := p.restoreCount
 	repeatLater := func(command index.Command) {
 		p.schedule(p.drawDuration(2*time.Second), func() {
 			if p.restoreCount == restoreCount {
@@ -58,7 +60,7 @@ func (p *process) storePack(state *model.State, name model.PackName, stored stor
 			}
 		})
 	}
-	p.node.propose(func(results []index.Result) {
+	p.propose(func(results []index.Result) {
 		if results[0].Outcome != index.Applied {
 			return
 		}
@@ -66,7 +68,7 @@ func (p *process) storePack(state *model.State, name model.PackName, stored stor
 		repeatLater(begin)
 		repeatLater(commit)
 		p.schedule(0, func() {
-			p.node.propose(func(results []index.Result) {
+			p.propose(func(results []index.Result) {
 				p.coverage[reflect.TypeOf(commit).String()+" "+results[0].Outcome.String()]++
 			}, commit)
 		})
@@ -79,7 +81,7 @@ func (p *process) deleteUnreferencedObjects() {
 		// After a restore, package cold keeps the complete packs that the undone history may have committed.
 		if err == nil && pending.Node == 0 && p.restoreCount == 0 && !p.checker.retired[pending.Title] {
 			delete(p.checker.coldTier, pending.PackName)
-			p.node.propose(func([]index.Result) {}, index.ForgetPack{PackName: pending.PackName})
+			p.propose(func([]index.Result) {}, index.ForgetPack{PackName: pending.PackName})
 		}
 	}
 	for freed, err := range p.storage.Index.ScanFreedShards(0, p.storage.Index.GetState().AppliedIndex) {

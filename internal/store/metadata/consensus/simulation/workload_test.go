@@ -83,7 +83,8 @@ func (sim *cluster) publishObject(key segment.Key) {
 func (sim *cluster) publishValue(key segment.Key) {
 	upload := model.Upload{ID: model.UploadID(sim.random.Uint64())}
 	value := fmt.Append(nil, upload.ID)
-	sim.submitUpload(key, 0, index.Commit{Key: key, Digest: segment.ComputeDigest(value), Size: len(value), Value: value, Upload: upload})
+	commit := index.Commit{Key: key, Digest: segment.ComputeDigest(value), Size: len(value), Value: value, Upload: upload}
+	sim.submitUpload(key, 0, commit)
 }
 
 // compactLogForErasure does what consensus.Node.EraseLog does before it rewrites files.
@@ -131,7 +132,8 @@ func (sim *cluster) submitUpload(key segment.Key, faultTolerance int, command in
 		spareCount := len(entry.Placement.Holders) - int(entry.Placement.DataShardCount)
 		// A removal since the write can lower f.
 		minSpareCount := min(faultTolerance, sim.checker.shrunkTolerance)
-		checkProperty(outcome != index.Applied || entry.Value != nil || spareCount >= minSpareCount, "key %s has %d spare shards", key, spareCount)
+		checkProperty(outcome != index.Applied || entry.Value != nil || spareCount >= minSpareCount,
+			"key %s has %d spare shards", key, spareCount)
 	}
 	for range pickOne(sim, 1, 1, 2) {
 		restoreCount := sim.restoreCount
