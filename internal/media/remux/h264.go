@@ -127,7 +127,7 @@ func (c *h264Codec) convertPacket(packet []byte, endOffset int64) (_ picture, er
 		return picture{}, newRefusal("the H.264 parameter sets change")
 	case isValid && h264.IsSliceless(data):
 		return picture{data: data, isOmitted: true}, nil
-	case isValid && len(data) > 0 && c.sets.CanParsePacket(data):
+	case isValid && len(data) > 0 && (c.source.mode != modeChecked || c.sets.CanParsePacket(data)):
 		return picture{data: data, isKeyframe: avc.IsIDRSample(data)}, nil
 	default:
 		return picture{}, newRefusal("it is damaged, or needs other H.264 parameter sets")

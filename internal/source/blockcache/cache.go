@@ -81,6 +81,8 @@ func (e *entry) copyAndRelease(ctx context.Context, buffer []byte, offset int64)
 // Cache holds the most recently used blocks.
 type Cache struct {
 	maxBytes, readAheadBytes int64
+	// isTransient is set by WithTransientCache.
+	isTransient bool
 	// loadingBytes bounds the memory of loads in progress, which eviction cannot free.
 	loadingBytes *fairshare.Semaphore[string]
 
@@ -211,11 +213,17 @@ func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *
 	}
 	extent := v.content.LocateExtent(offset)
 	start := extent.LocatePiece(offset, BlockBytes).Start
-	if source.PrefersFewRequests(ctx) {
-		end = extent.End
+	switch {
+	case v.isTransient:
+		extent, start, end = v.selectTransientLoadLocked(offset, end)
+		ctx = source.MarkPipelined(ctx)
+	case source.PrefersFewRequests(ctx):
+		end = start + maxLoadBytes
+	default:
+		end = min(end, start+maxLoadBytes)
 	}
 	created := &entry{Range: source.Range{Start: start, End: start}, isLoaded: make(chan struct{})}
-	for created.End < min(end, extent.End, start+maxLoadBytes) && v.entryByBlock[blockKey{v.contentID, created.End}] == nil {
+	for created.End < min(end, extent.End) && v.entryByBlock[blockKey{v.contentID, created.End}] == nil {
 		v.entryByBlock[blockKey{v.contentID, created.End}] = created
 		created.End = min(created.End+BlockBytes, extent.End)
 	}

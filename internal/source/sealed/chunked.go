@@ -69,6 +69,12 @@ func (t *ChunkedTitle) LocateExtent(offset int64) source.Range {
 	return extent
 }
 
+// LocateChunk implements blockcache.ChunkedContent.
+func (t *ChunkedTitle) LocateChunk(offset int64) source.Range {
+	_, extent := t.locateChunk(offset)
+	return extent
+}
+
 // LoadBlocks implements blockcache.Content.
 func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (plaintext []byte, err error) {
 	index, extent := t.locateChunk(blocks.Start)

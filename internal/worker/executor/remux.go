@@ -14,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -55,10 +56,13 @@ func (e *Executor) Remux(
 			return err
 		}
 		defer e.remuxBudget.Release(title.ID, weight)
+		readContext, releaseBlocks := blockcache.WithTransientCache(ctx)
+		defer releaseBlocks()
 		var copies []segment.Copy
 		if task.isRebuild {
-			copies, err = e.rebuildCopies(ctx, task, job, tracks, storedDigests)
-		} else if copies, err = e.buildCopies(ctx, job, tracks); err == nil {
+			copies, err = e.rebuildCopies(readContext, task, job, tracks, storedDigests)
+		} else if copies, err = e.buildCopies(readContext, job, tracks); err == nil {
+			releaseBlocks()
 			err = e.commitCopies(ctx, task, key, copies, response)
 		}
 		if err != nil {
