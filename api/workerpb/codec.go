@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
@@ -60,6 +61,29 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 		response.Segments = append(response.Segments, received)
 	}
 	return nil
+}
+
+// frameBytes is the size of gRPC's HTTP/2 data frames.
+const frameBytes = 16 << 10
+
+// FramePool holds the frames of received responses. Unlike gRPC's default, it does not zero them before they are overwritten.
+var FramePool mem.BufferPool = &framePool{}
+
+type framePool struct{ frames sync.Pool }
+
+func (p *framePool) Get(length int) *[]byte {
+	frame, _ := p.frames.Get().(*[]byte)
+	if frame == nil || length > frameBytes {
+		frame = new(make([]byte, max(length, frameBytes)))
+	}
+	*frame = (*frame)[:length]
+	return frame
+}
+
+func (p *framePool) Put(frame *[]byte) {
+	if cap(*frame) == frameBytes {
+		p.frames.Put(frame)
+	}
 }
 
 // recyclingPool passes the buffers that gRPC frees to package bufferpool.

@@ -145,8 +145,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	defer segmentEncoder.Close()
 	config := executor.Config{
 		Catalog: catalog, Encoder: segmentEncoder, Profile: o.encoder.Profile(), Store: store, StoresOnlyDigests: o.storesOnlyDigests,
-		MemoryLimit:       memory.ReadLimit(),
-		TrustsOlderCopies: o.trustsSourceCopies,
+		MemoryLimit: memory.ReadLimit(), SlotCount: o.slots, TrustsOlderCopies: o.trustsSourceCopies,
 	}
 	if o.segmentKeys != nil {
 		config.Sealer = o.segmentKeys

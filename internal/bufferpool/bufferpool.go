@@ -27,7 +27,10 @@ func Get(size int) []byte {
 	if reused := takeFreeBuffer(size); reused != nil {
 		return reused[:size]
 	}
-	return make([]byte, size)
+	if size < minBufferBytes {
+		return make([]byte, size)
+	}
+	return make([]byte, size, size+size/8) // The spare capacity lets it serve the slightly larger requests too.
 }
 
 func takeFreeBuffer(size int) []byte {

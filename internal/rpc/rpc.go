@@ -67,7 +67,7 @@ func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
 
 // Dial returns a connection to address that connects on first use and
 // reconnects within 300 ms of the peer's return.
-func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
+func (t Transport) Dial(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("node address %q is not HOST:PORT: %w", address, err)
 	}
@@ -78,7 +78,7 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 	if dialContext == nil {
 		dialContext = processDialer.dialAddress
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(t.newCredentials(Protocol)),
 		grpc.WithNoProxy(),
 		grpc.WithContextDialer(dialContext),
@@ -92,7 +92,7 @@ func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 			},
 			MinConnectTimeout: 5 * time.Second,
 		}),
-	)
+	)...)
 }
 
 // Serve runs server on listener until ctx is done, then closes its streams.

@@ -67,15 +67,19 @@ func (s Stream) ReadUncorrected(first, last int64) (frames []Frame, err error) {
 	}
 	var totalBytes int64
 	for _, sample := range excerpt.Samples {
-		if totalBytes += sample.Size; totalBytes > container.MaxRangeBytes {
+		if totalBytes += max(sample.Size, 0); totalBytes > container.MaxRangeBytes {
 			return nil, fmt.Errorf("%w: audio frames %d to %d exceed %d bytes",
 				container.ErrUnsupported, first, last, container.MaxRangeBytes)
 		}
-		packet, err := reader.CopyRange(sample.Offset, sample.Size)
+	}
+	packets, frames := make([]byte, 0, totalBytes), make([]Frame, 0, len(excerpt.Samples))
+	for _, sample := range excerpt.Samples {
+		packet, err := reader.CopyRangeInto(packets, sample.Offset, sample.Size)
 		if err != nil {
 			return nil, err
 		}
-		payloads, err := s.Index.SplitFrames(packet)
+		packets = packet[len(packet):]
+		payloads, err := s.Index.SplitFrames(slices.Clip(packet))
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package container
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 )
 
 // Pages collects the index pages of a title.
@@ -43,21 +44,16 @@ func (e *SampleEncoder) AddSample(sample Sample) {
 }
 
 // DecodeSamples iterates over a page that a SampleEncoder wrote.
-func DecodeSamples(page []byte) iter.Seq[Sample] {
+func DecodeSamples(page []byte) iter.Seq[Sample] { return DecodeSamplesFrom(page, math.MinInt64) }
+
+// DecodeSamplesFrom is DecodeSamples from the last keyframe, if any, that precedes all samples with a PTS above start.
+func DecodeSamplesFrom(page []byte, start int64) iter.Seq[Sample] {
 	return func(yield func(Sample) bool) {
 		var sample Sample
-		for rest := page; ; {
+		for position := skipSamples(page, start, &sample); ; {
 			var values [4]int64
-			for index := range values {
-				var zigzag uint64
-				var length int
-				if len(rest) > 1 && rest[0]&rest[1] < 0x80 { // It has one or two bytes, which a branch would mispredict.
-					continuation := uint64(rest[0] >> 7)
-					zigzag, length = uint64(rest[0]&0x7F)|continuation*uint64(rest[1])<<7, 1+int(continuation)
-				} else if zigzag, length = binary.Uvarint(rest); length <= 0 {
-					return
-				}
-				values[index], rest = int64(zigzag>>1)^-int64(zigzag&1), rest[length:]
+			if position = decodeValues(page, position, &values); position < 0 {
+				return
 			}
 			sample = Sample{
 				Offset: sample.Offset + sample.Size + values[0], Size: values[1] >> 1, IsKeyframe: values[1]&1 == 1,
@@ -68,4 +64,34 @@ func DecodeSamples(page []byte) iter.Seq[Sample] {
 			}
 		}
 	}
+}
+
+// skipSamples returns the position in page of the first sample of DecodeSamplesFrom, and sets previous to one that ends before it.
+func skipSamples(page []byte, start int64, previous *Sample) (keyframePosition int) {
+	var values [4]int64
+	for position, endOffset, pts, duration := 0, int64(0), int64(0), int64(0); ; {
+		next := decodeValues(page, position, &values)
+		if next < 0 || pts+duration+values[2] > start {
+			return keyframePosition
+		} else if values[1]&1 == 1 {
+			keyframePosition, previous.Offset, previous.PTS, previous.Duration = position, endOffset, pts, duration
+		}
+		position, endOffset, pts, duration = next, endOffset+values[0]+values[1]>>1, pts+duration+values[2], duration+values[3]
+	}
+}
+
+// decodeValues reads the varints of the sample at position. It returns the position of the next one, or -1 at the end of page.
+func decodeValues(page []byte, position int, values *[4]int64) int {
+	for index := range values {
+		var zigzag uint64
+		var length int
+		if rest := page[position:]; len(rest) > 1 && rest[0]&rest[1] < 0x80 { // It has one or two bytes, which a branch would mispredict.
+			continuation := uint64(rest[0] >> 7)
+			zigzag, length = uint64(rest[0]&0x7F)|continuation*uint64(rest[1])<<7, 1+int(continuation)
+		} else if zigzag, length = binary.Uvarint(rest); length <= 0 {
+			return -1
+		}
+		values[index], position = int64(zigzag>>1)^-int64(zigzag&1), position+length
+	}
+	return position
 }

@@ -88,10 +88,15 @@ func (r *Reader) checkRange(offset, size int64) error {
 
 // CopyRange returns size bytes at offset in new memory. It bypasses the buffer, so it suits packets that lie far apart.
 func (r *Reader) CopyRange(offset, size int64) ([]byte, error) {
+	return r.CopyRangeInto(nil, offset, size)
+}
+
+// CopyRangeInto is CopyRange into the capacity of buffer, if that suffices.
+func (r *Reader) CopyRangeInto(buffer []byte, offset, size int64) ([]byte, error) {
 	if err := r.checkRange(offset, size); err != nil {
 		return nil, err
 	}
-	data := make([]byte, size)
+	data := slices.Grow(buffer[:0], int(size))[:size]
 	if count, err := r.source.ReadAt(data, offset); count < len(data) {
 		return nil, err
 	}

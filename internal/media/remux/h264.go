@@ -156,14 +156,17 @@ func removePadding(packet []byte) (data []byte, isValid bool) {
 	return h264.JoinUnits(keptUnits), true
 }
 
-// containsZeroFill is several times as fast as bytes.Contains: every occurrence of zeroFill covers an aligned word.
+// containsZeroFill is many times as fast as bytes.Contains: each occurrence of zeroFill covers a 4-byte word at a multiple of 12.
 func containsZeroFill(data []byte) bool {
-	for rest := data; len(rest) >= 8; rest = rest[8:] {
-		if binary.LittleEndian.Uint64(rest) == 0 {
+	const stride = 12
+	rest := data
+	for ; len(rest) >= 4*stride; rest = rest[4*stride:] {
+		if binary.LittleEndian.Uint32(rest) == 0 || binary.LittleEndian.Uint32(rest[stride:]) == 0 ||
+			binary.LittleEndian.Uint32(rest[2*stride:]) == 0 || binary.LittleEndian.Uint32(rest[3*stride:]) == 0 {
 			return bytes.Contains(data, zeroFill)
 		}
 	}
-	return false
+	return bytes.Contains(data[max(len(data)-len(rest)-len(zeroFill), 0):], zeroFill)
 }
 
 // hasDataAt distinguishes padding that ends at offset from a lost range, whose zeros continue past the end of a packet.

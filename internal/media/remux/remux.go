@@ -53,7 +53,6 @@ type Plan struct {
 func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) ([]byte, error) {
 	source = new(*source)
 	source.packetBuffer = new([]byte)
-	defer func() { bufferpool.Put(*source.packetBuffer) }()
 	var samples []mp4.FullSample
 	var err error
 	if ordinal := track.Track.ToEncoded().Ordinal(); track.Track == segment.TrackOriginal {
@@ -69,7 +68,7 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 	} else if track.Track == segment.TrackOriginal {
 		return p.Video.buildFragment(index, samples)
 	}
-	return fragment.Build(index, samples)
+	return fragment.BuildInPlace(index, samples, *source.packetBuffer)
 }
 
 // findExcerpt returns the packets of stream that cover media time start up to and including end.
@@ -79,7 +78,7 @@ func (s *Source) findExcerpt(stream *media.Stream, kind segment.TrackKind, start
 		media.TimeRange{Stream: stream, Kind: kind, Start: origin + start, End: origin + end})
 }
 
-// readFrames returns the codec frames of each of samples. It reads their bytes only, into one buffer.
+// readFrames returns the codec frames of each of samples. It reads their bytes only, to their positions in a segment.
 func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
 	var totalBytes int64
 	for _, sample := range samples {
@@ -90,8 +89,9 @@ func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
 		}
 	}
 	memory := cmp.Or(s.packetBuffer, new([]byte))
-	*memory = bufferpool.Get(int(totalBytes))
-	buffer, frames := *memory, make([][][]byte, len(samples))
+	headerBytes := fragment.CountHeaderBytes(len(samples))
+	*memory = bufferpool.Get(headerBytes + int(totalBytes))
+	buffer, frames := (*memory)[headerBytes:], make([][][]byte, len(samples))
 	for index, sample := range samples {
 		count, err := s.Content.ReadAt(buffer[:sample.Size], sample.Offset)
 		if int64(count) == sample.Size {

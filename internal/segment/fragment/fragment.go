@@ -19,6 +19,15 @@ const trackID = 1
 
 // Build returns the media segment at index. samples are in decoding order, and only the first needs a DecodeTime.
 func Build(index uint32, samples []mp4.FullSample) ([]byte, error) {
+	return BuildInPlace(index, samples, nil)
+}
+
+// CountHeaderBytes returns the most bytes that precede the data of sampleCount samples in a segment.
+func CountHeaderBytes(sampleCount int) int { return 96 + 16*sampleCount }
+
+// BuildInPlace is Build that takes over buffer, which is from package bufferpool. It copies
+// no data if that of samples already fills buffer, after the first CountHeaderBytes.
+func BuildInPlace(index uint32, samples []mp4.FullSample, buffer []byte) ([]byte, error) {
 	built, err := mp4.CreateFragment(index+1, trackID)
 	if err != nil {
 		return nil, err
@@ -30,12 +39,28 @@ func Build(index uint32, samples []mp4.FullSample) ([]byte, error) {
 	}
 	var header bytes.Buffer
 	err = built.Encode(&header)
+	if start := len(buffer) - dataBytes - header.Len(); start >= 0 && isContiguous(samples, buffer[start+header.Len():]) {
+		copy(buffer[start:], header.Bytes())
+		return buffer[start:], err
+	}
+	defer bufferpool.Put(buffer)
 	encoded := bufferpool.Get(header.Len() + dataBytes)[:0]
 	encoded = append(encoded, header.Bytes()...)
 	for _, sample := range samples {
 		encoded = append(encoded, sample.Data...)
 	}
 	return encoded, err
+}
+
+// isContiguous reports whether the data of samples are consecutive parts of buffer.
+func isContiguous(samples []mp4.FullSample, buffer []byte) bool {
+	for _, sample := range samples {
+		if len(sample.Data) == 0 || &sample.Data[0] != &buffer[0] {
+			return false
+		}
+		buffer = buffer[len(sample.Data):]
+	}
+	return true
 }
 
 // Cut selects the frames of one segment of an aligned track from the segments of its encoded track.

@@ -11,9 +11,8 @@ import (
 
 // These are the sizes under a memory limit of at least fullBudgetLimit. Below it they shrink in proportion.
 const (
-	fullBudgetLimit     = 2 << 30
-	manifestCacheBytes  = 32 << 20
-	indexPageCacheBytes = 32 << 20
+	fullBudgetLimit    = 2 << 30
+	manifestCacheBytes = 32 << 20
 	// publishQueueBytes bounds the finished segments held in memory. When the
 	// queue is full, encodes wait, which limits claims to the store's throughput.
 	publishQueueBytes = 64 << 20
@@ -21,11 +20,19 @@ const (
 	remuxBytes = 256 << 20
 )
 
+// indexPageCacheBytes holds the current index pages of the 600 viewers of originals that one core can carry.
+const indexPageCacheBytes = 96 << 20
+
 // minTaskBytes is the least that a queued publish or a remux counts for.
 const minTaskBytes = publishQueueBytes / 256
 
 func scaleBudget(size int64, limit memory.Limit) int64 {
 	return cmp.Or(limit, math.MaxInt64).FitSize(size, fullBudgetLimit/size)
+}
+
+// computeCacheBytes returns slotBytes for each slot, or 1/limitDivisor of the memory limit if that is less.
+func (c Config) computeCacheBytes(slotBytes, limitDivisor int64) uint64 {
+	return uint64(cmp.Or(c.MemoryLimit, math.MaxInt64).FitSize(slotBytes*int64(max(c.SlotCount, 1)), limitDivisor))
 }
 
 // computeRemuxWeight counts the segment three times: plain, sealed and as shards.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -27,9 +26,9 @@ func (e *Executor) newEpochKey(key segment.Key) cacheKey {
 	return cacheKey{key, e.config.Store.GetEpoch()}
 }
 
-func newManifestCache(limit memory.Limit) *otter.Cache[cacheKey, *segment.Manifest] {
+func newManifestCache(config Config) *otter.Cache[cacheKey, *segment.Manifest] {
 	return otter.Must(&otter.Options[cacheKey, *segment.Manifest]{
-		MaximumWeight: uint64(scaleBudget(manifestCacheBytes, limit)),
+		MaximumWeight: config.computeCacheBytes(manifestCacheBytes, 64),
 		Weigher:       func(_ cacheKey, manifest *segment.Manifest) uint32 { return uint32(estimateManifestBytes(manifest)) },
 	})
 }
@@ -42,9 +41,9 @@ func newPresenceCache() *otter.Cache[cacheKey, bool] {
 	})
 }
 
-func newIndexPageCache(limit memory.Limit) *otter.Cache[cacheKey, []byte] {
+func newIndexPageCache(config Config) *otter.Cache[cacheKey, []byte] {
 	return otter.Must(&otter.Options[cacheKey, []byte]{
-		MaximumWeight: uint64(scaleBudget(indexPageCacheBytes, limit)),
+		MaximumWeight: config.computeCacheBytes(indexPageCacheBytes, 32),
 		Weigher:       func(_ cacheKey, page []byte) uint32 { return uint32(segment.KeySize + len(page)) },
 	})
 }

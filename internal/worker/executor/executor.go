@@ -56,8 +56,9 @@ type Config struct {
 	StoresOnlyDigests bool
 	// TrustsOlderCopies is that of provenance.Config.
 	TrustsOlderCopies bool
-	// MemoryLimit sizes the caches and queues. Zero is no limit.
+	// MemoryLimit and SlotCount size the caches and queues. Zero is no limit, and one slot.
 	MemoryLimit memory.Limit
+	SlotCount   int
 }
 
 // Task is one claim: a run of segments, or the probe, scan or index pass that publishes an object of a metadata track.
@@ -149,7 +150,7 @@ type Executor struct {
 func New(config Config) *Executor {
 	publishContext, cancel := context.WithCancel(context.Background())
 	return &Executor{
-		config: config, manifests: newManifestCache(config.MemoryLimit), indexPages: newIndexPageCache(config.MemoryLimit),
+		config: config, manifests: newManifestCache(config), indexPages: newIndexPageCache(config),
 		indexedManifests: newPresenceCache(),
 		remuxBudget:      fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
 		publishQueue:     semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/experimental"
 
+	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/hedge"
@@ -26,6 +28,8 @@ const (
 	reconnectInterval = 500 * time.Millisecond
 	// maxCallsPerWorker bounds the responses that wait in a worker's memory for a congested link.
 	maxCallsPerWorker = 32
+	// readBufferBytes receives a segment in a quarter of the default's system calls.
+	readBufferBytes = 128 << 10
 )
 
 // Unsealer opens the responses for encrypted titles, as keyring.Keyring does.
@@ -96,7 +100,7 @@ func (p *Pool) SetWorkers(addresses []string) {
 		if delete(removed, address); p.workers[address] != nil {
 			continue
 		}
-		connection, err := p.transport.Dial(address)
+		connection, err := p.transport.Dial(address, experimental.WithBufferPool(workerpb.FramePool), grpc.WithReadBufferSize(readBufferBytes))
 		if err != nil {
 			p.logger.Warn("cannot connect to a worker", "address", address, "error", err)
 			continue

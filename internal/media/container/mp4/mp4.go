@@ -3,6 +3,7 @@ package mp4
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -69,16 +70,18 @@ func (t Track) selectSamples(loadPage container.PageLoader, timeRange media.Time
 	selection := &container.Selection{
 		Start: t.Timescale.ConvertToTicks(timeRange.Start), End: t.Timescale.ConvertToTicks(timeRange.End),
 	}
+	skippedPTS := min(selection.Start, selection.End) - t.Shift
 	for number := t.findPage(timeRange.Start); number < len(t.PageStarts); number++ {
 		page, err := loadPage(t.HeaderPage + 1 + uint32(number))
 		if err != nil {
 			return nil, err
 		}
-		for sample := range container.DecodeSamples(page) {
+		for sample := range container.DecodeSamplesFrom(page, skippedPTS) {
 			if sample.PTS += t.Shift; !selection.AddSample(sample) {
 				return selection, nil
 			}
 		}
+		skippedPTS = math.MinInt64
 	}
 	return selection, nil
 }
