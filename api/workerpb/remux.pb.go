@@ -22,6 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RemuxRequest asks for one segment, or a pair of them, to be built from the source.
 type RemuxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title *schedulerpb.TitleRef  `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
@@ -167,6 +168,8 @@ type RemuxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They follow segment.Track.ListMembers. There are none for a split pair.
 	Segments [][]byte `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	// On the wire, these replace segments.
+	SegmentLengths []uint32 `protobuf:"varint,9,rep,packed,name=segment_lengths,json=segmentLengths,proto3" json:"segment_lengths,omitempty"`
 	// The SHA-256 of each segment's plaintext.
 	Digests [][]byte `protobuf:"bytes,8,rep,name=digests,proto3" json:"digests,omitempty"`
 	// Each segment is sealed with a segment key, which also authenticates its digest.
@@ -222,6 +225,13 @@ func (*RemuxResponse) Descriptor() ([]byte, []int) {
 func (x *RemuxResponse) GetSegments() [][]byte {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *RemuxResponse) GetSegmentLengths() []uint32 {
+	if x != nil {
+		return x.SegmentLengths
 	}
 	return nil
 }
@@ -376,9 +386,10 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\x0estored_digests\x18\b \x03(\fR\rstoredDigestsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
-	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xfc\x02\n" +
+	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xa5\x03\n" +
 	"\rRemuxResponse\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\x12\x18\n" +
+	"\bsegments\x18\x01 \x03(\fR\bsegments\x12'\n" +
+	"\x0fsegment_lengths\x18\t \x03(\rR\x0esegmentLengths\x12\x18\n" +
 	"\adigests\x18\b \x03(\fR\adigests\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x128\n" +
@@ -391,9 +402,8 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	" \x01(\aR\x05epoch\x12$\n" +
 	"\x0ecommit_time_us\x18\v \x01(\x03R\fcommitTimeUs\"\x0f\n" +
 	"\rProbeResponse\"\x0f\n" +
-	"\rFaultResponse2\xfb\x01\n" +
-	"\fRemuxService\x12L\n" +
-	"\x05Remux\x12 .playhead.worker.v1.RemuxRequest\x1a!.playhead.worker.v1.RemuxResponse\x12K\n" +
+	"\rFaultResponse2\xad\x01\n" +
+	"\fRemuxService\x12K\n" +
 	"\x05Probe\x12\x1f.playhead.scheduler.v1.TitleRef\x1a!.playhead.worker.v1.ProbeResponse\x12P\n" +
 	"\vReportFault\x12\x1e.playhead.scheduler.v1.Failure\x1a!.playhead.worker.v1.FaultResponseB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
 
@@ -424,14 +434,12 @@ var file_workerpb_remux_proto_depIdxs = []int32{
 	1, // 1: playhead.worker.v1.RemuxRequest.awaited_scan:type_name -> playhead.worker.v1.Scan
 	6, // 2: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
 	1, // 3: playhead.worker.v1.RemuxResponse.pending_scan:type_name -> playhead.worker.v1.Scan
-	0, // 4: playhead.worker.v1.RemuxService.Remux:input_type -> playhead.worker.v1.RemuxRequest
-	5, // 5: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
-	6, // 6: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
-	2, // 7: playhead.worker.v1.RemuxService.Remux:output_type -> playhead.worker.v1.RemuxResponse
-	3, // 8: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
-	4, // 9: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
+	5, // 4: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
+	6, // 5: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
+	3, // 6: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
+	4, // 7: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name

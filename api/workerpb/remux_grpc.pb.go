@@ -20,7 +20,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RemuxService_Remux_FullMethodName       = "/playhead.worker.v1.RemuxService/Remux"
 	RemuxService_Probe_FullMethodName       = "/playhead.worker.v1.RemuxService/Probe"
 	RemuxService_ReportFault_FullMethodName = "/playhead.worker.v1.RemuxService/ReportFault"
 )
@@ -29,10 +28,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// RemuxService lets gateways get the segments of copied tracks without a claim.
+// RemuxService lets gateways get the segments of copied tracks without a claim. The remux itself is a call over HTTP: see http.go.
 type RemuxServiceClient interface {
-	// Remux builds one segment, or a pair of them, from the source.
-	Remux(ctx context.Context, in *RemuxRequest, opts ...grpc.CallOption) (*RemuxResponse, error)
 	// Probe publishes the manifest of a title, beside the worker's claims.
 	Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error)
 	// ReportFault states that another worker has built the segment for which this one returned the failure.
@@ -45,16 +42,6 @@ type remuxServiceClient struct {
 
 func NewRemuxServiceClient(cc grpc.ClientConnInterface) RemuxServiceClient {
 	return &remuxServiceClient{cc}
-}
-
-func (c *remuxServiceClient) Remux(ctx context.Context, in *RemuxRequest, opts ...grpc.CallOption) (*RemuxResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RemuxResponse)
-	err := c.cc.Invoke(ctx, RemuxService_Remux_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *remuxServiceClient) Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error) {
@@ -81,10 +68,8 @@ func (c *remuxServiceClient) ReportFault(ctx context.Context, in *schedulerpb.Fa
 // All implementations must embed UnimplementedRemuxServiceServer
 // for forward compatibility.
 //
-// RemuxService lets gateways get the segments of copied tracks without a claim.
+// RemuxService lets gateways get the segments of copied tracks without a claim. The remux itself is a call over HTTP: see http.go.
 type RemuxServiceServer interface {
-	// Remux builds one segment, or a pair of them, from the source.
-	Remux(context.Context, *RemuxRequest) (*RemuxResponse, error)
 	// Probe publishes the manifest of a title, beside the worker's claims.
 	Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error)
 	// ReportFault states that another worker has built the segment for which this one returned the failure.
@@ -99,9 +84,6 @@ type RemuxServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRemuxServiceServer struct{}
 
-func (UnimplementedRemuxServiceServer) Remux(context.Context, *RemuxRequest) (*RemuxResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Remux not implemented")
-}
 func (UnimplementedRemuxServiceServer) Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
@@ -127,24 +109,6 @@ func RegisterRemuxServiceServer(s grpc.ServiceRegistrar, srv RemuxServiceServer)
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&RemuxService_ServiceDesc, srv)
-}
-
-func _RemuxService_Remux_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RemuxRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RemuxServiceServer).Remux(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: RemuxService_Remux_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RemuxServiceServer).Remux(ctx, req.(*RemuxRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _RemuxService_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -190,10 +154,6 @@ var RemuxService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "playhead.worker.v1.RemuxService",
 	HandlerType: (*RemuxServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Remux",
-			Handler:    _RemuxService_Remux_Handler,
-		},
 		{
 			MethodName: "Probe",
 			Handler:    _RemuxService_Probe_Handler,

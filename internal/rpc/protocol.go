@@ -50,12 +50,15 @@ func (protocolError) AuthType() string { return "refused" }
 type protocolCredentials struct {
 	credentials.TransportCredentials
 	protocol uint32
-	logger   *slog.Logger
+	// magic starts the preamble of this end.
+	magic        string
+	logger       *slog.Logger
+	httpListener *dispatchListener
 }
 
 func (t Transport) newCredentials(protocol uint32) protocolCredentials {
 	return protocolCredentials{
-		TransportCredentials: t.getCredentials(), protocol: protocol,
+		TransportCredentials: t.getCredentials(), protocol: protocol, magic: preambleMagic, httpListener: t.httpListener,
 		logger: cmp.Or(t.Logger, slog.New(slog.DiscardHandler)),
 	}
 }
@@ -105,11 +108,19 @@ func (c protocolCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 		mismatch, _ := errors.AsType[protocolError](c.checkProtocols(raw, 0, c.protocol))
 		return prefixedConnection{connection, io.MultiReader(bytes.NewReader(preamble), connection)}, mismatch, nil
 	}
+	isHTTP := c.httpListener != nil && bytes.HasPrefix(preamble, []byte(httpMagic))
+	if isHTTP {
+		copy(preamble, preambleMagic)
+	}
 	client, err := parsePreamble(preamble)
 	if err = cmp.Or(c.writePreamble(connection), err); err != nil {
 		return nil, nil, err
 	}
-	return connection, info, c.checkProtocols(raw, client, c.protocol)
+	if err = c.checkProtocols(raw, client, c.protocol); err == nil && isHTTP {
+		c.httpListener.dispatchConnection(connection)
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	return connection, info, err
 }
 
 // checkProtocols also logs a mismatch, because a call that waits for its connection reports no error.
@@ -123,7 +134,7 @@ func (c protocolCredentials) checkProtocols(connection net.Conn, client, server 
 }
 
 func (c protocolCredentials) writePreamble(connection net.Conn) error {
-	_, err := connection.Write(binary.BigEndian.AppendUint32([]byte(preambleMagic), c.protocol))
+	_, err := connection.Write(binary.BigEndian.AppendUint32([]byte(c.magic), c.protocol))
 	return err
 }
 

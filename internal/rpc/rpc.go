@@ -26,6 +26,7 @@ const (
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
 	handshakeTimeout  = 20 * time.Second
+	connectTimeout    = 5 * time.Second
 )
 
 // Transport holds a node's connection settings. The zero value is plaintext,
@@ -41,6 +42,15 @@ type Transport struct {
 	Logger *slog.Logger
 	// DialContext replaces TCP, for example by a simulated network, unless it is nil.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
+	// httpListener is set by ServeHTTP.
+	httpListener *dispatchListener
+}
+
+func (t Transport) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	if t.DialContext != nil {
+		return t.DialContext(ctx, address)
+	}
+	return processDialer.dialAddress(ctx, address)
 }
 
 func (t Transport) getCredentials() credentials.TransportCredentials {
@@ -67,21 +77,17 @@ func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
 
 // Dial returns a connection to address that connects on first use and
 // reconnects within 300 ms of the peer's return.
-func (t Transport) Dial(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+func (t Transport) Dial(address string) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("node address %q is not HOST:PORT: %w", address, err)
 	}
 	if err := t.CheckAddress(address); err != nil {
 		return nil, err
 	}
-	dialContext := t.DialContext
-	if dialContext == nil {
-		dialContext = processDialer.dialAddress
-	}
-	return grpc.NewClient("passthrough:///"+address, append(options,
+	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(t.newCredentials(Protocol)),
 		grpc.WithNoProxy(),
-		grpc.WithContextDialer(dialContext),
+		grpc.WithContextDialer(t.dialAddress),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
@@ -90,9 +96,9 @@ func (t Transport) Dial(address string, options ...grpc.DialOption) (*grpc.Clien
 			Backoff: backoff.Config{
 				BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond,
 			},
-			MinConnectTimeout: 5 * time.Second,
+			MinConnectTimeout: connectTimeout,
 		}),
-	)...)
+	)
 }
 
 // Serve runs server on listener until ctx is done, then closes its streams.

@@ -63,7 +63,7 @@ func newRemuxServer(owner *worker, config Config) *remuxServer {
 	}
 }
 
-// Remux implements workerpb.RemuxServiceServer.
+// Remux is a workerpb.RemuxHandler.
 func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
 	if request.GetMayDecline() && s.isBusy() {
 		s.declineCount.Inc()

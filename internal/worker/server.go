@@ -11,19 +11,15 @@ import (
 	"github.com/dimora/playhead/internal/rpc"
 )
 
-const (
-	// writeBufferBytes sends a segment in an eighth of the default's system calls, and in full packets.
-	writeBufferBytes = 256 << 10
-	// handlerGoroutineCount goroutines keep their grown stacks between calls. Further calls get new goroutines.
-	handlerGoroutineCount = 16
-)
+// writeBufferBytes sends a slice of a chunk in an eighth of the default's system calls, and in full packets.
+const writeBufferBytes = 256 << 10
 
 // serveNodes answers gateways and other workers on config.Listener for the worker's lifetime.
 func (w *worker) serveNodes(config Config) {
-	server := w.node.Transport.NewServer(
-		grpc.ForceServerCodecV2(workerpb.Codec),
-		grpc.WriteBufferSize(writeBufferBytes), grpc.NumStreamWorkers(handlerGoroutineCount))
 	remuxes := newRemuxServer(w, config)
+	transport, stopRemuxes := w.node.Transport.ServeHTTP(workerpb.RemuxHandler(remuxes.Remux))
+	defer stopRemuxes()
+	server := transport.NewServer(grpc.WriteBufferSize(writeBufferBytes))
 	remuxes.onFault = func(message string) {
 		w.update(func(time.Duration) { w.remuxFaults = slices.Repeat([]string{message}, len(w.remuxFaults)) })
 	}

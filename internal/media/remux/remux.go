@@ -66,9 +66,9 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 	if err != nil {
 		return nil, fmt.Errorf("copy segment %d of track %s: %w", index, track.Track, err)
 	} else if track.Track == segment.TrackOriginal {
-		return p.Video.buildFragment(index, samples)
+		return p.Video.buildFragment(index, samples, *source.packetBuffer)
 	}
-	return fragment.BuildInPlace(index, samples, *source.packetBuffer)
+	return fragment.Build(index, samples)
 }
 
 // findExcerpt returns the packets of stream that cover media time start up to and including end.

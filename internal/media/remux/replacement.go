@@ -37,5 +37,5 @@ func (p *Plan) BuildReplacement(source *Source, track *segment.TrackInfo, index 
 	}
 	// Firefox configures a new decoder with only the in-band parameter sets, and keeps it for the copied segments that follow.
 	pictures[0].data = h264.InsertParameterSets(pictures[0].data, p.Video.ParameterSets)
-	return p.Video.buildFragment(index, p.Video.buildSamples(pictures, start, end, modeChecked))
+	return p.Video.buildFragment(index, p.Video.buildSamples(pictures, start, end, modeChecked), nil)
 }

@@ -155,12 +155,12 @@ func keepDurations(samples []mp4.FullSample, end int64) {
 	}
 }
 
-// buildFragment returns the segment at index, with the result of buildSamples.
-func (p *videoPlan) buildFragment(index uint32, samples []mp4.FullSample) ([]byte, error) {
+// buildFragment returns the segment at index, with the result of buildSamples. buffer is that of fragment.BuildInPlace.
+func (p *videoPlan) buildFragment(index uint32, samples []mp4.FullSample, buffer []byte) ([]byte, error) {
 	if p.KeepsDurations {
 		return fragment.BuildOverlapping(index, samples)
 	}
-	return fragment.Build(index, samples)
+	return fragment.BuildInPlace(index, samples, buffer)
 }
 
 // computeDecodeTimes returns the decode time of each picture, and then end. They are the

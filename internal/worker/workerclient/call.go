@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -108,7 +107,7 @@ func (c *remuxCall) waitForScan(ctx context.Context, pending *workerpb.Scan) err
 	for request.AwaitedScan = pending; request.GetAwaitedScan() != nil; {
 		pollContext, cancel := context.WithTimeout(ctx, minRequestTimeout)
 		// After an error, the repeated request finds a worker that answers.
-		response, _ := workerpb.NewRemuxServiceClient(c.scanning.Load().connection).Remux(pollContext, request)
+		response, _ := c.scanning.Load().callRemux(pollContext, request)
 		if cancel(); response.GetFailure() != nil {
 			return problem.Errorf(problem.Code(response.GetFailure().GetCode()), "%s", response.GetFailure().GetMessage())
 		}
@@ -249,7 +248,7 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 		return nil, err
 	}
 	defer member.callPermits.Release(c.key.Title, 1)
-	response, err := workerpb.NewRemuxServiceClient(member.connection).Remux(ctx, c.buildRequest(), grpc.ForceCodecV2(workerpb.Codec))
+	response, err := member.callRemux(ctx, c.buildRequest())
 	if err == nil {
 		c.pool.silentCheckCount.Store(0)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/experimental"
 
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/average"
@@ -28,8 +28,6 @@ const (
 	reconnectInterval = 500 * time.Millisecond
 	// maxCallsPerWorker bounds the responses that wait in a worker's memory for a congested link.
 	maxCallsPerWorker = 32
-	// readBufferBytes receives a segment in a quarter of the default's system calls.
-	readBufferBytes = 128 << 10
 )
 
 // Unsealer opens the responses for encrypted titles, as keyring.Keyring does.
@@ -62,7 +60,13 @@ type Pool struct {
 }
 
 type worker struct {
-	connection  *grpc.ClientConn
+	address string
+	// connection carries all calls but remuxes, and shows whether the worker is reachable.
+	connection *grpc.ClientConn
+	remuxes    *http.Transport
+	// lifetime ends when the worker is removed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	addressHash uint64
 	callPermits *fairshare.Semaphore[segment.TitleVersion]
 	latestCall  atomic.Pointer[latencySample]
@@ -100,26 +104,37 @@ func (p *Pool) SetWorkers(addresses []string) {
 		if delete(removed, address); p.workers[address] != nil {
 			continue
 		}
-		connection, err := p.transport.Dial(address, experimental.WithBufferPool(workerpb.FramePool), grpc.WithReadBufferSize(readBufferBytes))
+		connection, err := p.transport.Dial(address)
 		if err != nil {
 			p.logger.Warn("cannot connect to a worker", "address", address, "error", err)
 			continue
 		}
 		connection.Connect()
+		lifetime, endLifetime := context.WithCancel(context.Background())
 		p.workers[address] = &worker{
-			connection: connection, addressHash: segment.HashTitle(address),
+			remuxes: p.transport.NewHTTPTransport(maxCallsPerWorker), lifetime: lifetime, endLifetime: endLifetime,
+			address: address, connection: connection, addressHash: segment.HashTitle(address),
 			callPermits: fairshare.NewSemaphore[segment.TitleVersion](maxCallsPerWorker),
 		}
 	}
 	for address, member := range removed {
 		delete(p.workers, address)
-		// Close waits for the peer.
+		member.endLifetime()
+		// Both wait for the peer.
 		go member.connection.Close()
+		go member.remuxes.CloseIdleConnections()
 	}
 }
 
 // HasReachableWorker reports whether a remux is expected to succeed.
 func (p *Pool) HasReachableWorker() bool { return p.selectWorker(0, nil) != nil }
+
+func (w *worker) callRemux(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.lifetime, cancel)()
+	return workerpb.CallRemux(ctx, w.remuxes, w.address, request)
+}
 
 func (w *worker) isReachable() bool {
 	state := w.connection.GetState()

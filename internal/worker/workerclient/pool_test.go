@@ -35,7 +35,6 @@ const slowTitleID = "slow"
 
 // failingWorkers fails the first calls, on whichever worker they arrive, with codes.
 type failingWorkers struct {
-	workerpb.UnimplementedRemuxServiceServer
 	codes     []problem.Code
 	callCount atomic.Int32
 }
@@ -73,8 +72,9 @@ func buildResponse(data []byte) *workerpb.RemuxResponse {
 }
 
 func startPool(t *testing.T, workerCount int, codes ...problem.Code) *Pool {
-	pool, server := NewPool(rpc.Transport{}, nil, slog.New(slog.DiscardHandler)), rpc.Transport{}.NewServer()
-	workerpb.RegisterRemuxServiceServer(server, &failingWorkers{codes: codes})
+	transport, stopRemuxes := rpc.Transport{}.ServeHTTP(workerpb.RemuxHandler((&failingWorkers{codes: codes}).Remux))
+	t.Cleanup(stopRemuxes)
+	pool, server := NewPool(rpc.Transport{}, nil, slog.New(slog.DiscardHandler)), transport.NewServer()
 	t.Cleanup(server.Stop)
 	var addresses []string
 	for range workerCount {
