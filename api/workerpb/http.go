@@ -1,3 +1,4 @@
+// Package workerpb holds the messages and calls that gateways and workers send to a worker.
 package workerpb
 
 import (

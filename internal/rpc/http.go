@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/dimora/playhead/internal/credential/pki"
 )
 
 // Calls with large responses use HTTP/1.1, on the port and with the credentials of gRPC. Its 16 KiB frames
@@ -34,7 +36,7 @@ func (t Transport) NewHTTPTransport(maxIdleConnectionsPerNode int) *http.Transpo
 		if err != nil {
 			return nil, err
 		}
-		connection, _, err := handshaker.ClientHandshake(ctx, address, raw)
+		connection, _, err := handshaker.ClientHandshake(ctx, pki.MemberName, raw)
 		if err != nil {
 			_ = raw.Close()
 			return nil, err
@@ -42,7 +44,8 @@ func (t Transport) NewHTTPTransport(maxIdleConnectionsPerNode int) *http.Transpo
 		return connection, nil
 	}
 	return &http.Transport{
-		DialContext: dialNode, DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnectionsPerNode, IdleConnTimeout: httpIdleTimeout,
+		DialContext: dialNode, DisableCompression: true,
+		MaxIdleConnsPerHost: maxIdleConnectionsPerNode, IdleConnTimeout: httpIdleTimeout,
 	}
 }
 

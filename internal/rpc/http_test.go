@@ -10,7 +10,9 @@ import (
 )
 
 // startHTTPServer returns a function that sends one request with the credentials of client.
-func startHTTPServer(t *testing.T, server Transport, handler http.HandlerFunc) (call func(context.Context, Transport) error, stop func()) {
+func startHTTPServer(
+	t *testing.T, server Transport, handler http.HandlerFunc,
+) (call func(context.Context, Transport) error, stop func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server, stop = server.ServeHTTP(handler)

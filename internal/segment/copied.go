@@ -37,7 +37,8 @@ func EncodeCopies(copies []Copy) []byte {
 		header = binary.BigEndian.AppendUint32(EncodeDigestRecord(copies[0].Digest, copies[1].Digest), uint32(byteCount))
 		byteCount += len(header) + len(copies[1].Data)
 	}
-	object := append(bufferpool.Get(byteCount)[:0], header...)
+	object := bufferpool.Get(byteCount)[:0]
+	object = append(object, header...)
 	for _, copied := range copies {
 		object = append(object, copied.Data...)
 	}

@@ -60,7 +60,7 @@ func Issue(ctx context.Context, authorityDirectory, name string, lifetime time.D
 		return err
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: name}, DNSNames: []string{memberName}, NotAfter: time.Now().Add(lifetime),
+		Subject: pkix.Name{CommonName: name}, DNSNames: []string{MemberName}, NotAfter: time.Now().Add(lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// memberName is the DNS name in every node certificate. A certificate proves
+	// MemberName is the DNS name in every node certificate. A certificate proves
 	// membership of the cluster, not an address, so nodes move without reissue.
-	memberName = "node.playhead.internal"
+	MemberName = "node.playhead.internal"
 
 	authorityCertificateFile = "ca.crt"
 	authorityKeyFile         = "ca.key"
@@ -33,7 +33,7 @@ func LoadTLSConfig(directory string) (config *tls.Config, expiresAt time.Time, e
 	if err != nil {
 		return nil, expiresAt, err
 	}
-	options := x509.VerifyOptions{DNSName: memberName, Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{DNSName: MemberName, Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
 	if !options.Roots.AppendCertsFromPEM(authorityText) {
 		return nil, expiresAt, fmt.Errorf("%s in %s holds no PEM certificate", authorityCertificateFile, directory)
 	}
@@ -51,7 +51,7 @@ func LoadTLSConfig(directory string) (config *tls.Config, expiresAt time.Time, e
 	earliest := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair},
-		ServerName: memberName, RootCAs: options.Roots,
+		ServerName: MemberName, RootCAs: options.Roots,
 		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: options.Roots,
 	}, earliest.NotAfter, nil
 }

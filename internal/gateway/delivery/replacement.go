@@ -22,7 +22,8 @@ const (
 	typicalSourceBytes = 1_000_000
 )
 
-// fetchOrReplace returns the segment at request.Key, which a playhead reaches after lead. If it cannot be copied, a claim encodes it.
+// fetchOrReplace returns the segment at request.Key, which a playhead reaches after lead.
+// If it cannot be copied, a claim encodes it.
 func (o *Originals) fetchOrReplace(
 	ctx context.Context, readiness *storeview.Title, titleID string, request storeview.CopyRequest,
 	manifest *segment.Manifest, lead time.Duration,

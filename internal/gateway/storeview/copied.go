@@ -61,7 +61,8 @@ func (t *Title) FetchCopied(ctx context.Context, request CopyRequest) (*Object, 
 	}
 }
 
-// fetchMember returns the segment of track in the object of id, or nil if that is a split pair. remux is nil for a peer's request.
+// fetchMember returns the segment of track in the object of id, or nil if that is a split pair.
+// remux is nil for a peer's request.
 func (t *Title) fetchMember(ctx context.Context, id fetchID, track segment.Track, remux RemuxFunc) (*Object, error) {
 	tracks := id.Track.ListMembers()
 	loaded, err := t.awaitFetch(ctx, id, func(ctx context.Context) (*Object, error) {
@@ -108,7 +109,9 @@ func (t *Title) remuxUntilReady(ctx context.Context, key segment.Key, remux Remu
 }
 
 // loadCopies returns the committed segments of the object at key, and whether they are a result of remux.
-func (t *Title) loadCopies(ctx context.Context, key segment.Key, remux RemuxFunc) (built []storeclient.Object, isRemuxed bool, err error) {
+func (t *Title) loadCopies(
+	ctx context.Context, key segment.Key, remux RemuxFunc,
+) (built []storeclient.Object, isRemuxed bool, err error) {
 	if remux != nil && !t.IsReady(key.Track, key.Index) {
 		var isCommitted bool
 		built, isCommitted, err = t.remuxUntilReady(ctx, key, remux)
@@ -140,7 +143,8 @@ func (t *Title) loadCopies(ctx context.Context, key segment.Key, remux RemuxFunc
 		}
 		built, _, err = remux(ctx, key.Track, digests)
 	}
-	if err == nil && !slices.EqualFunc(built, copies, func(a storeclient.Object, b segment.Copy) bool { return a.Digest == b.Digest }) {
+	hasDigest := func(object storeclient.Object, copied segment.Copy) bool { return object.Digest == copied.Digest }
+	if err == nil && !slices.EqualFunc(built, copies, hasDigest) {
 		err = problem.Errorf(problem.SourceUnavailable,
 			"segment %d of track %s differs from its committed digest: the source has changed", key.Index, key.Track)
 	}
@@ -151,13 +155,15 @@ func (t *Title) loadCopies(ctx context.Context, key segment.Key, remux RemuxFunc
 	return built, true, err
 }
 
-// addPairsLocked adds the segments in the ready pairs of track at indexes to sets.
-func (t *Title) addPairsLocked(sets indexSets, track segment.Track, indexes segment.Range) {
+// addPairsLocked adds the segments in the given ready pairs of track to sets.
+func (t *Title) addPairsLocked(sets indexSets, track segment.Track, ranges ...segment.Range) {
 	t.pairTrack = track
 	for _, member := range track.ListMembers() {
-		for index := indexes.Start; index < indexes.End; index++ {
-			if !t.ready[track.ToSplit()].Contains(index) {
-				sets.addRanges(member, segment.Range{Start: index, End: index + 1})
+		for _, indexes := range ranges {
+			for index := indexes.Start; index < indexes.End; index++ {
+				if !t.ready[track.ToSplit()].Contains(index) {
+					sets.addRanges(member, segment.Range{Start: index, End: index + 1})
+				}
 			}
 		}
 	}

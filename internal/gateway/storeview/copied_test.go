@@ -61,7 +61,9 @@ func (c *pairCluster) commitObject(track segment.Track, data []byte) (isWinner b
 	return true
 }
 
-func (c *pairCluster) remuxTrack(_ context.Context, track segment.Track, stored [][]byte) (built []storeclient.Object, _ bool, _ error) {
+func (c *pairCluster) remuxTrack(
+	_ context.Context, track segment.Track, stored [][]byte,
+) (built []storeclient.Object, _ bool, _ error) {
 	time.Sleep(time.Millisecond)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

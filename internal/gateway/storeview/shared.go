@@ -119,7 +119,8 @@ func (v *View) ReadForPeer(ctx context.Context, key segment.Key) (*Object, error
 	if !key.Track.IsCopied() {
 		return title.fetchStored(ctx, key, func() error { return errNotShared })
 	}
-	if object, err := title.fetchMember(ctx, fetchID{title.findStoredKey(key), withoutRemux}, key.Track, nil); object != nil || err != nil {
+	object, err := title.fetchMember(ctx, fetchID{title.findStoredKey(key), withoutRemux}, key.Track, nil)
+	if object != nil || err != nil {
 		return object, err
 	}
 	return title.fetchMember(ctx, fetchID{key, withoutRemux}, key.Track, nil)

@@ -167,19 +167,8 @@ func (t *Title) applyEvent(event model.Event) {
 		}
 		return
 	case model.EventSnapshot:
-		for track, ranges := range event.Ready {
-			if t.ready.addRanges(track, ranges...); !t.isSynchronized {
-				t.established.addRanges(track, ranges...)
-			}
-		}
-		for track, ranges := range event.Ready {
-			for _, indexes := range ranges {
-				if !track.IsPair() {
-					break
-				} else if t.addPairsLocked(t.ready, track, indexes); !t.isSynchronized {
-					t.addPairsLocked(t.established, track, indexes)
-				}
-			}
+		if t.addSnapshotLocked(t.ready, event.Ready); !t.isSynchronized {
+			t.addSnapshotLocked(t.established, event.Ready)
 		}
 		for key, fetch := range t.fetches {
 			if t.ready[key.Track].Contains(key.Index) {
@@ -193,6 +182,17 @@ func (t *Title) applyEvent(event model.Event) {
 		t.isSynchronized = true
 		t.isLive.Store(event.Kind == model.EventSnapshot)
 		close(t.synchronized)
+	}
+}
+
+func (t *Title) addSnapshotLocked(sets indexSets, snapshot map[segment.Track]segment.IndexSet) {
+	for track, ranges := range snapshot {
+		sets.addRanges(track, ranges...)
+	}
+	for track, ranges := range snapshot { // The markers of split pairs must be known.
+		if track.IsPair() {
+			t.addPairsLocked(sets, track, ranges...)
+		}
 	}
 }
 

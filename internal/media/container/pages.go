@@ -66,7 +66,7 @@ func DecodeSamplesFrom(page []byte, start int64) iter.Seq[Sample] {
 	}
 }
 
-// skipSamples returns the position in page of the first sample of DecodeSamplesFrom, and sets previous to one that ends before it.
+// skipSamples returns the position of the first sample of DecodeSamplesFrom, and sets previous to its predecessor.
 func skipSamples(page []byte, start int64, previous *Sample) (keyframePosition int) {
 	var values [4]int64
 	for position, endOffset, pts, duration := 0, int64(0), int64(0), int64(0); ; {
@@ -85,7 +85,8 @@ func decodeValues(page []byte, position int, values *[4]int64) int {
 	for index := range values {
 		var zigzag uint64
 		var length int
-		if rest := page[position:]; len(rest) > 1 && rest[0]&rest[1] < 0x80 { // It has one or two bytes, which a branch would mispredict.
+		rest := page[position:]
+		if len(rest) > 1 && rest[0]&rest[1] < 0x80 { // It has one or two bytes, which a branch would mispredict.
 			continuation := uint64(rest[0] >> 7)
 			zigzag, length = uint64(rest[0]&0x7F)|continuation*uint64(rest[1])<<7, 1+int(continuation)
 		} else if zigzag, length = binary.Uvarint(rest); length <= 0 {

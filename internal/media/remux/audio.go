@@ -56,7 +56,9 @@ func (p audioPlan) newStream(source *Source, audio *media.Audio) audioframes.Str
 
 // readFrames returns the frames with the numbers [first, end). It fails with
 // media.ErrNeedsEncode if they would not play, or have more than maxGapCount discontinuities.
-func (p audioPlan) readFrames(source *Source, audio *media.Audio, first, end int64, maxGapCount int) ([]audioframes.Frame, error) {
+func (p audioPlan) readFrames(
+	source *Source, audio *media.Audio, first, end int64, maxGapCount int,
+) ([]audioframes.Frame, error) {
 	stream := p.newStream(source, audio)
 	read, margin := stream.ReadFrames, int64(0)
 	if source.mode == modeVerbatim {

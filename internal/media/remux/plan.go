@@ -107,7 +107,8 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 func pairAudio(manifest *segment.Manifest) {
 	tracks := manifest.Original.Tracks
 	paired := slices.IndexFunc(tracks, func(track segment.TrackInfo) bool {
-		return track.IsDefault && track.Track.Kind() == segment.KindAudio && track.Track.ToEncoded().Ordinal() <= segment.MaxPairedOrdinal
+		return track.IsDefault && track.Track.Kind() == segment.KindAudio &&
+			track.Track.ToEncoded().Ordinal() <= segment.MaxPairedOrdinal
 	})
 	if paired < 0 || hasLongSegments(manifest.GetTimeline(&tracks[0])) {
 		return

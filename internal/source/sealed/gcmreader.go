@@ -57,7 +57,8 @@ func NewGCMReader(holder *SliceHolder, peerReadShare float64) *GCMReader {
 
 func (r *GCMReader) isShared(chunk *Chunk) bool { return r.peers != nil && chunk.Size > minSliceBytes }
 
-// readBlocks returns the plaintext of whole blocks of chunk, or ErrAuthentication. Only those within one slice can come from a cache.
+// readBlocks returns the plaintext of whole blocks of chunk, or ErrAuthentication.
+// Only those within one slice can come from a cache.
 func (r *GCMReader) readBlocks(
 	ctx context.Context, identity Identity, chunk *Chunk, records chunkRecords, blocks source.Range,
 ) ([]byte, error) {

@@ -125,7 +125,9 @@ func (e *Executor) commitCopies(
 }
 
 // addCopies passes the memory of copies, which are the segments of job in tracks, on to response.
-func (e *Executor) addCopies(job encoder.Job, tracks []segment.Track, copies []segment.Copy, response *workerpb.RemuxResponse) error {
+func (e *Executor) addCopies(
+	job encoder.Job, tracks []segment.Track, copies []segment.Copy, response *workerpb.RemuxResponse,
+) error {
 	response.IsSealed = job.File.IsEncrypted()
 	for offset, copied := range copies {
 		if response.IsSealed {

@@ -127,7 +127,7 @@ func (w *worker) reportFault(failure *schedulerpb.Failure) {
 func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, error) {
 	// hedgeCount excludes the hedges that have failed.
 	var hedgeCount atomic.Int32
-	return hedge.Run(ctx, &c.pool.remuxHedging, expectedRemuxTime, func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
+	runAttempt := func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
 		if isHedge {
 			hedgeCount.Add(1)
 			response, err := c.runHedged(ctx)
@@ -150,7 +150,8 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 			_ = wait.Sleep(ctx, workerPollInterval)
 		}
 		return nil, errNoWorkerLeft
-	})
+	}
+	return hedge.Run(ctx, &c.pool.remuxHedging, expectedRemuxTime, runAttempt)
 }
 
 func (c *remuxCall) hasConfirmedFailure() bool {

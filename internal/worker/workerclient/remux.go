@@ -62,7 +62,8 @@ func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (
 			key, count, len(response.GetDigests()), len(tracks))
 	}
 	for offset, data := range response.GetSegments() {
-		object := storeclient.Object{Data: data, IsSealed: response.GetIsSealed(), Epochs: segment.EpochRange{First: epoch, Last: epoch}}
+		object := storeclient.Object{Data: data, IsSealed: response.GetIsSealed()}
+		object.Epochs = segment.EpochRange{First: epoch, Last: epoch}
 		copy(object.Digest[:], response.GetDigests()[offset])
 		switch key.Track = tracks[offset]; {
 		case object.IsSealed && p.unsealer == nil:
