@@ -1,4 +1,4 @@
-// Package capacity tells whether a resource of unknown size has room for another viewer, from the operations that a
+// Package capacity tells whether a resource of unknown size has capacity for another viewer, from the operations that a
 // gateway has given it. It limits no operation, so it costs playing viewers nothing. See journal/admission-of-originals.md.
 package capacity
 
@@ -31,9 +31,9 @@ const (
 	minSampleCount, minSampleDuration = 8, time.Second
 	// loadPeriod is the time over which started operations count as the load. It covers a usual GOP.
 	loadPeriod = 4 * time.Second
-	// The mean of rateCount samples counts too, or each dip of the load would admit viewers for good.
+	// The mean of rateCount samples counts too, or each dip of the load would admit further viewers permanently.
 	rateCount = 12
-	// targetUtilization leaves room for seeks, and for the error of the measured capacity.
+	// targetUtilization allows for seeks, and for the error of the measured capacity.
 	targetUtilization = 0.85
 	// Without further saturation, the assumed capacity grows with the cube of the time, and has doubled after doublingTime.
 	doublingTime = time.Minute
@@ -264,8 +264,10 @@ func (m *Meter) computeStateLocked(utilization float64) State {
 		}
 	}
 	load := max(float64(startedCount)/loadPeriod.Seconds(), computeMean(m.rates[:]))
+	isExhausted := utilization >= 1 || m.saturatedCount >= minSaturatedCount || load > m.computeMaxRate(now, utilization)
 	switch {
-	case utilization >= 1 || startedCount > minSampleCount && (m.saturatedCount >= minSaturatedCount || load > m.computeMaxRate(now, utilization)):
+	// A few viewers fit on any resource, so its load then has another cause, such as a scan.
+	case isExhausted && startedCount > minSampleCount:
 		return Full
 	// By Little's law, no more operations are open than end within their latency. Newcomers may need none of their own.
 	case openCount >= max(endedCount, newcomerCount, initialWindow):

@@ -78,10 +78,8 @@ func (m *model) run(t *testing.T) *model {
 			}
 			runAfter(arrivedAt, arrive)
 		}
+		runAfter(50*time.Second, func() { freeAt = max(freeAt, now) + m.pauseDuration })
 		for ; now < 2*time.Minute; now += stepDuration {
-			if now == 50*time.Second {
-				freeAt = max(freeAt, now) + m.pauseDuration
-			}
 			for _, event := range slices.Clone(events[now]) {
 				event()
 			}
@@ -126,8 +124,8 @@ func TestAPauseOfTheResourceLeavesNoLimit(t *testing.T) {
 	const viewerCount, arrivalPeriod = 2000, 100 * time.Second
 	for _, pauseDuration := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second} {
 		result := (&model{
-			viewerCapacity: 10_000, gatewayCount: 1, viewerCount: viewerCount, arrivalPeriod: arrivalPeriod, latency: 50 * time.Millisecond,
-			pauseDuration: pauseDuration,
+			viewerCapacity: 10_000, gatewayCount: 1, viewerCount: viewerCount, arrivalPeriod: arrivalPeriod,
+			latency: 50 * time.Millisecond, pauseDuration: pauseDuration,
 		}).run(t)
 		require.Less(t, float64(result.refusedCount), viewerCount*(pauseDuration+3*time.Second).Seconds()/arrivalPeriod.Seconds())
 	}

@@ -12,7 +12,9 @@ import (
 
 func TestTheStoreIsTheLimitOnlyIfCommitsTakeMostOfACall(t *testing.T) {
 	const latency = 900 * time.Millisecond
-	for commitTime, expectedLimit := range map[time.Duration]string{latency / 2: client.LimitSource, latency * 3 / 4: client.LimitStore} {
+	for commitTime, expectedLimit := range map[time.Duration]string{
+		latency / 2: client.LimitSource, latency * 3 / 4: client.LimitStore,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			var remuxes Remuxes
 			for _, divisor := range []time.Duration{100, 1} {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,10 +17,17 @@ import (
 
 const originalStatement = `"rendition": "original", "position_s": 100`
 
-func (s *fakeSchedulers) setRemuxLoad(load float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.backpressure.RemuxLoad = load
+// setRemuxLoad also gives the gateway the remuxes of other viewers for 10 s.
+func (h *harness) setRemuxLoad(load float64) {
+	for number := range 100 {
+		time.AfterFunc(time.Duration(max(number-10, 0))*110*time.Millisecond, func() {
+			h.Sessions.Remuxes.EndOperation(h.Sessions.Remuxes.StartOperation(), true)
+		})
+	}
+	synctest.Wait()
+	h.schedulers.mutex.Lock()
+	defer h.schedulers.mutex.Unlock()
+	h.schedulers.backpressure.RemuxLoad = load
 }
 
 func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
@@ -27,7 +35,7 @@ func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 		h.addOriginal()
 		h.startHeldGet(formatFilmURL("original/0.m4s")) // Only a second request caches the segment.
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/0.m4s?session=minted_playing")).Code)
-		h.schedulers.setRemuxLoad(1)
+		h.setRemuxLoad(1)
 
 		result := decodeResponse[client.DemandResult](h, h.putDemand(originalStatement))
 		require.Positive(h, result.Waiting.GetRetryDelay())
@@ -45,10 +53,10 @@ func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 		require.Equal(h, client.LimitWorkers, h.Sessions.FindRemuxLimit())
 		require.EqualValues(h, 1, h.Sessions.CountHeldRequests())
 
-		h.schedulers.setRemuxLoad(0)
+		h.setRemuxLoad(0)
 		require.Nil(h, decodeResponse[client.DemandResult](h, h.putDemand(originalStatement)).Waiting)
 		require.Equal(h, http.StatusOK, waitForStockResponse().Code)
-		h.schedulers.setRemuxLoad(1)
+		h.setRemuxLoad(1)
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/30.m4s?session=s")).Code, "an admission lasts")
 	})
 }
@@ -56,7 +64,7 @@ func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 func TestAStoredOriginalNeedsNoAdmission(t *testing.T) {
 	runTest(t, func(h *harness) {
 		h.addOriginal()
-		h.schedulers.setRemuxLoad(1)
+		h.setRemuxLoad(1)
 		for index := range uint32(7) {
 			require.Equal(h, http.StatusServiceUnavailable, h.sendGet(formatFilmURL("original/0.m4s?session=s")).Code)
 			h.store.publishObject(film.Key(segment.TrackOriginal, index), fmt.Append(nil, index), false)
@@ -79,7 +87,7 @@ func TestASwitchFromTheOriginalIsAdmittedLikeANewcomer(t *testing.T) {
 		require.Equal(h, http.StatusServiceUnavailable, waitForResponse().Code)
 		require.Equal(h, maxHeldWait, time.Since(startedAt))
 
-		h.schedulers.setRemuxLoad(1)
+		h.setRemuxLoad(1)
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/1.m4s"+query)).Code)
 		require.Empty(h, h.schedulers.listDemands())
 	})

@@ -117,7 +117,11 @@ func (s *fakeStore) Unsubscribe(title segment.TitleVersion) {
 
 func (s *fakeStore) Close() {}
 
-func (s *fakeStore) GetBackpressure() demand.Backpressure { return s.backpressure }
+func (s *fakeStore) GetBackpressure() demand.Backpressure {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.backpressure
+}
 
 func (s *fakeStore) GetStatus(context.Context) (client.StoreStatus, error) {
 	return client.StoreStatus{Members: []client.StoreMember{{ID: 1, Name: "store-0", State: "repairing"}}}, nil

@@ -211,7 +211,8 @@ func (v *Viewer) HasHeldRequests() bool {
 func (v *Viewer) sendIfChanged(idOffset int, next demand.Demand) {
 	sent := v.sent[idOffset]
 	if sent == nil || sent.Title.TitleVersion != next.Title.TitleVersion || sent.Rate != next.Rate ||
-		sent.Session != v.describeSession(&next) || !slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
+		sent.Session != v.describeSession(&next) ||
+		!slices.Equal(sent.Windows, next.Windows) || !slices.Equal(sent.Tracks, next.Tracks) {
 		v.sendDemand(idOffset, next)
 	}
 }
