@@ -50,7 +50,8 @@ func newSeeksCommand() *cobra.Command {
 	}
 	config := &localrun.Config{}
 	command.Flags().IntVar(&config.SeekCount, "seeks", 5, "number of plays of each clip, from random positions")
-	largeCount := command.Flags().Uint8("large-workers", 0, fmt.Sprintf("additional workers with %d cores each", localrun.LargeWorkerCoreCount))
+	largeCount := command.Flags().Uint8("large-workers", 0,
+		fmt.Sprintf("additional workers with %d cores each", localrun.LargeWorkerCoreCount))
 	command.PreRunE = func(*cobra.Command, []string) error {
 		config.LargeWorkerCount = int(*largeCount)
 		return validateCount("seeks", config.SeekCount, maxWorkerCount)

@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,30 @@ func TestSubsampledFormatsHaveTheColorOf444(t *testing.T) {
 				}
 				require.InDeltaSlice(t, expected, actual, 1, "%s: %v, expected %v", format, actual, expected)
 			}
+		})
+	}
+}
+
+func TestZscaleFollowsAChangeOfRangeDepthOrSize(t *testing.T) {
+	t.Parallel()
+	// Each passage has the luma 76 in limited range.
+	const (
+		full      = "s=768x432:d=1,format=yuvj420p,geq=lum=70:cb=128:cr=128 -color_range pc"
+		limited   = "s=768x432:d=1,format=yuv420p,geq=lum=76:cb=128:cr=128 -color_range tv"
+		deep      = "s=768x432:d=1,format=yuv420p10le,geq=lum=304:cb=512:cr=512 -color_range tv"
+		deepFull  = "s=768x432:d=1,format=yuv420p10le,geq=lum=280:cb=512:cr=512 -color_range pc"
+		smallFull = "s=384x216:d=1,format=yuvj422p,geq=lum=70:cb=128:cr=128 -color_range pc"
+	)
+	for name, passages := range map[string][]string{"full range": {full, limited, smallFull}, "10 bits": {deep, deepFull, full}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var stream []byte
+			for _, passage := range passages {
+				stream = append(stream, generateFile(t, "h264", "-f lavfi -i color=%s -colorspace bt709 -preset ultrafast", passage)...)
+			}
+			title := probeTitle(t, generateFile(t, "mp4", "-i %s -c copy", writeTemporaryFile(t, "joined.h264", stream)))
+			levels := runFFmpeg(t, title.encodeTrack(t, segment.Track360p, 2), "-i - -vf crop=2:2,extractplanes=y -f rawvideo -")
+			require.InDeltaSlice(t, slices.Repeat([]byte{76}, 4*75), levels, 1)
 		})
 	}
 }
