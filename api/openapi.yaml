@@ -146,8 +146,8 @@ paths:
         - name: file
           in: path
           required: true
-          description: The initialization segment, or the segment at INDEX of the media playlist.
-          schema: {type: string, pattern: '^(init\.mp4|[0-9]+\.(m4s|vtt))$'}
+          description: The initialization segment, or the segment at INDEX of the media playlist. With a key ID, its ciphertext.
+          schema: {type: string, pattern: '^(init\.mp4|[0-9]+(\.[0-9a-f]+)?\.(m4s|vtt))$'}
         - $ref: "#/components/parameters/session"
         - name: player
           in: query
@@ -165,6 +165,21 @@ paths:
         "200": {$ref: "#/components/responses/Segment"}
         "206": {$ref: "#/components/responses/Segment"}
         "304": {description: If-None-Match lists the ETag.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/titles/{id}/{version}/{track}/keys/{key_id}:
+    get:
+      operationId: getKey
+      summary: Get the AES-128 key that a media playlist names, from a gateway with --encrypt-delivery.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/track"
+        - {name: key_id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: 16 bytes, which no cache may store.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/sessions/{session_id}/demand:

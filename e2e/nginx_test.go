@@ -31,15 +31,20 @@ type nginxServer struct {
 
 // startNginx runs deploy/nginx.conf in front of two gateways. replacements holds further pairs of old and new text.
 func startNginx(t *testing.T, gateways []string, replacements ...string) nginxServer {
+	return startNginxSite(t, func(directory, address string) string {
+		return strings.NewReplacer(append(replacements,
+			"gateway-1.internal:8080", strings.TrimPrefix(gateways[0], "http://"),
+			"gateway-2.internal:8080", strings.TrimPrefix(gateways[1], "http://"),
+			"listen 80", "listen "+address+" sndbuf=8k", "/var/cache", directory, "/var/log/nginx", directory,
+		)...).Replace(readDeployFile(t, "nginx.conf"))
+	})
+}
+
+func startNginxSite(t *testing.T, formatSite func(directory, address string) string) nginxServer {
 	directory, address := t.TempDir(), findFreeAddress(t)
-	site := strings.NewReplacer(append(replacements,
-		"gateway-1.internal:8080", strings.TrimPrefix(gateways[0], "http://"),
-		"gateway-2.internal:8080", strings.TrimPrefix(gateways[1], "http://"),
-		"listen 80", "listen "+address+" sndbuf=8k", "/var/cache", directory, "/var/log/nginx", directory,
-	)...).Replace(readDeployFile(t, "nginx.conf"))
-	config := `daemon off; master_process off; pid nginx.pid; events {}
+	config := `daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }
 		http { access_log off; client_body_temp_path t1; proxy_temp_path spool; fastcgi_temp_path t3;
-		uwsgi_temp_path t4; scgi_temp_path t5; ` + site + "}"
+		uwsgi_temp_path t4; scgi_temp_path t5; ` + formatSite(directory, address) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
 	command := newChildCommand(t, "nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf")
 	startServer(t, command)

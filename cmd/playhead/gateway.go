@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ const (
 
 func newGatewayCommand() *cobra.Command {
 	var content contentFlags
+	var encryptsDelivery bool
 	config := gateway.Config{Monitor: &health.Monitor{}}
 	command := &cobra.Command{
 		Use: "gateway", Short: "Run a node that serves playlists, segments and the demand API", Args: cobra.NoArgs,
@@ -37,6 +39,11 @@ func newGatewayCommand() *cobra.Command {
 				defer config.Store.Close()
 				if content.segmentKeys != nil {
 					config.Unsealer, config.Sealer = content.segmentKeys, content.segmentKeys
+				}
+				if encryptsDelivery && content.segmentKeys == nil {
+					return errors.New("--encrypt-delivery requires --segment-keys")
+				} else if encryptsDelivery {
+					config.DeliveryKeys = content.segmentKeys
 				}
 				return content.runDuringKeyCheck(ctx, config.Store, config.Monitor.SetLostKeys, func(ctx context.Context) error {
 					return gateway.Run(ctx, self, config)
@@ -57,6 +64,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.Tokens.Provider.Audience, "token-audience", token.Audience, `"aud" claim of that provider's tokens`)
 	flags.StringVar(&config.Tokens.RevocationsPath, "revoked-tokens", "", `file of "sub VALUE" and "jti VALUE" lines to refuse`)
 	flags.StringSliceVar(&config.Tokens.PublicDirectories, "public-directories", nil, "directories whose titles need no token")
+	// It lets any CDN hold protected titles. It is off because it costs CPU time for each byte: see journal/encrypted-delivery.md.
+	flags.BoolVar(&encryptsDelivery, "encrypt-delivery", false, "serve HLS AES-128, whose segments any shared cache may hold")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
 	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
 		"addresses or networks of the proxies whose X-Forwarded-For header names the client")

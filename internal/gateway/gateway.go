@@ -65,6 +65,8 @@ type Config struct {
 	Sealer storeclient.Sealer
 	// Tokens allows every request unless it has keys or a provider.
 	Tokens token.Config
+	// DeliveryKeys, if set, makes playlists name encrypted segments, which shared caches may hold.
+	DeliveryKeys httpapi.DeliveryKeys
 	// CORSOrigins lists the other origins whose pages may call the API.
 	CORSOrigins []string
 	// TrustedProxies lists the networks, in CIDR notation, whose X-Forwarded-For header names the client.
@@ -138,7 +140,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	api := httpapi.Config{
 		GatewayName: n.Name, Logger: n.Logger, Metrics: n.Metrics, Catalog: config.Catalog, Titles: resolver, View: view,
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, Tokens: tokens,
-		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex,
+		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex, DeliveryKeys: config.DeliveryKeys,
 		TitleIndex: titleIndex, Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	}
 	addJobs(componentContext, &api, config.Store, &failures)

@@ -16,6 +16,7 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 
@@ -121,6 +122,17 @@ func (k *Keyring) appendPlaintext(buffer []byte, key segment.Key, digest, cipher
 		return nil, fmt.Errorf("unseal object %s: %w", key, err)
 	}
 	return plaintext, nil
+}
+
+// DeriveDeliveryKey returns the key of HLS AES-128 for track, whose index is 0, from the segment key id.
+func (k *Keyring) DeriveDeliveryKey(id string, track segment.Key, epoch segment.Epoch) (key [aes.BlockSize]byte, isKnown bool) {
+	if k.secrets[id] == nil {
+		return key, false
+	}
+	label := binary.BigEndian.AppendUint32(track.AppendTo([]byte("playhead delivery key")), uint32(epoch))
+	derived, err := hkdf.Expand(sha256.New, k.secrets[id], string(label), len(key))
+	copy(key[:], derived)
+	return key, err == nil
 }
 
 func deriveCipher(secret, header []byte) (cipher.AEAD, error) {

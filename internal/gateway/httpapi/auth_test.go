@@ -36,7 +36,7 @@ func (h *harness) mintToken(grant token.Grant) string {
 func formatRequest(route route) (url, body string) {
 	url = strings.NewReplacer(
 		"{id}", filmID, "{version}", film.Version.String(), "{track}", "360p", "{file}", "0.m4s", "{session_id}", "s",
-		"{job_id}", jobID,
+		"{job_id}", jobID, "{key_id}", firstSegmentKeyID,
 	).Replace(route.path) + "?position_s=0&title=" + filmID
 	body = map[string]string{
 		http.MethodPut: formatDemand(`"position_s": 0`), http.MethodPost: formatJob(`"kind": "index"`),
@@ -68,7 +68,7 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 			}
 			time.Sleep(61 * time.Second)
 			h.requireProblem(h.sendRequest(route.method, url+"&token="+operator, body), 401, "token_expired")
-		}, requireTokens(t))
+		}, requireTokens(t), encryptDelivery(t, firstSegmentKey))
 	}
 }
 
@@ -131,7 +131,7 @@ func TestEveryRouteChecksDirectoriesOfTokensAndPublicOnes(t *testing.T) {
 					require.Equal(h, isSegment && publicDirectory == "films",
 						strings.Contains(response.Header().Get("Cache-Control"), "public"), url)
 				}
-			}, requireTokens(t, publicDirectory))
+			}, requireTokens(t, publicDirectory), encryptDelivery(t, firstSegmentKey))
 		}
 	}
 }

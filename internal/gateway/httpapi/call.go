@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"crypto/aes"
 	"encoding/json"
 	"math"
 	"net/http"
@@ -47,6 +48,8 @@ type call struct {
 	version          segment.TitleVersion
 	epoch            segment.Epoch
 	session          sessions.ID
+	// deliveryKey is nil unless the path names a ciphertext or its key.
+	deliveryKey *[aes.BlockSize]byte
 	// hasPlayed and isStockPlayer describe the viewer of the session.
 	hasPlayed, isStockPlayer bool
 

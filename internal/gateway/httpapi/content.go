@@ -65,6 +65,10 @@ func (s *server) approveDelivery(c *call, isSealed bool, epochs segment.EpochRan
 func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object) error {
 	if err := s.approveDelivery(c, object.IsSealed, object.Epochs); err != nil {
 		return err
+	} else if c.deliveryKey != nil {
+		if object, err = s.encryptObject(c, key.Index, object); err != nil {
+			return err
+		}
 	}
 	// A response to a slow client keeps its object in memory after the cache has evicted it.
 	transfer := s.SendBudget.StartTransfer(object.Data)
@@ -84,7 +88,7 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges
 	header["Etag"], header["Repr-Digest"] = object.ETag, object.ReprDigest
 	header["Cache-Control"] = cachePublicly
-	if object.IsSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID) {
+	if c.deliveryKey == nil && (object.IsSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID)) {
 		header["Cache-Control"] = cachePrivately
 	}
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {

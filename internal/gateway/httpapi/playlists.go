@@ -107,7 +107,7 @@ func (s *server) getMediaPlaylist(c *call) error {
 	s.observePlaylist(c)
 	s.observeSubtitleRequest(c, key)
 	setPlaylistHeaders(c)
-	return playlist.WriteMedia(c.writer, manifest.Manifest, track, s.formatChildQuery(c))
+	return playlist.WriteMedia(c.writer, manifest.Manifest, track, s.selectKeyID(key.Track), s.formatChildQuery(c))
 }
 
 func (s *server) observePlaylist(c *call) {

@@ -62,7 +62,7 @@ func (s *server) authorizeSegment(c *call) error {
 		return err
 	}
 	storage := "disk"
-	if manifest.IsSealed {
+	if manifest.IsSealed && c.deliveryKey == nil {
 		storage = "memory"
 	}
 	c.writer.Header().Set(storageHeader, storage)

@@ -20,7 +20,7 @@ import (
 
 // observeSegmentRequest returns the key that the URL names, and reports the request to its session.
 func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
-	key, err := parseSegmentPath(c)
+	key, err := s.parseSegmentPath(c)
 	hint := readHint(c)
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
 		return key, err
@@ -71,9 +71,10 @@ func (s *server) getSegment(c *call) error {
 }
 
 // reportThroughput sets the estimate of Common Media Server Data (CTA-5006), which Shaka averages with its own.
+// A ciphertext has none, because a cache would pass it to other viewers.
 func (s *server) reportThroughput(c *call, wait time.Duration, key segment.Key, byteCount int) {
 	s.useViewer(c, func(now time.Duration, v *viewer.Viewer) {
-		if bitsPerSecond, isStock := v.ObserveResponse(now, wait, key, byteCount); isStock {
+		if bitsPerSecond, isStock := v.ObserveResponse(now, wait, key, byteCount); isStock && c.deliveryKey == nil {
 			value := `"playhead"` // Without a parameter, it withdraws the previous estimate.
 			if bitsPerSecond > 0 {
 				value += ";etp=" + strconv.Itoa(int(bitsPerSecond/1000))
@@ -83,19 +84,24 @@ func (s *server) reportThroughput(c *call, wait time.Duration, key segment.Key, 
 	})
 }
 
-func parseSegmentPath(c *call) (segment.Key, error) {
+// parseSegmentPath reads the file name INDEX.EXTENSION, or INDEX.KEY_ID.EXTENSION of a ciphertext.
+func (s *server) parseSegmentPath(c *call) (segment.Key, error) {
 	key, err := parseTrackPath(c)
 	if err != nil {
 		return key, err
 	}
 	file, extension := c.request.PathValue("file"), playlist.GetSegmentExtension(key.Track)
 	digits, hasExtension := strings.CutSuffix(file, extension)
+	digits, keyID, isEncrypted := strings.Cut(digits, ".")
 	index, err := strconv.ParseUint(digits, 10, 28)
 	if err != nil || !hasExtension {
 		return key, problem.Errorf(codeSegmentNotFound, "%.40q is not the index of a segment followed by %s", file, extension)
 	}
+	if isEncrypted {
+		err = s.selectDeliveryKey(c, key, keyID)
+	}
 	key.Index = uint32(failpoint.ChooseValue(failpoint.IndexOffByOne, index, index+1))
-	return key, nil
+	return key, err
 }
 
 func readHint(c *call) viewer.Hint {
@@ -117,8 +123,11 @@ func (s *server) fetchSegment(c *call, title *storeview.Title, key segment.Key) 
 		}
 		return s.fetchCopiedSegment(c, title, key)
 	}
-	return title.FetchRange(c.getContext(), key, parsePlainRange(c.request),
-		func() error { return s.demandSegments(c, title, key, 0) })
+	var requested storeview.ByteRange
+	if c.deliveryKey == nil {
+		requested = parsePlainRange(c.request)
+	}
+	return title.FetchRange(c.getContext(), key, requested, func() error { return s.demandSegments(c, title, key, 0) })
 }
 
 // observeRequest tells the call's session that it requests the encoded segment at key and the extraCount after it.

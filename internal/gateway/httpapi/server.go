@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dimora/playhead/client"
@@ -85,14 +86,17 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// Tokens is nil if every request is allowed.
 	Tokens *token.Verifier
+	// DeliveryKeys is nil unless playlists name encrypted segments.
+	DeliveryKeys DeliveryKeys
 	// SendBudget bounds the total size of the distinct segments that are being sent.
 	SendBudget *sendbudget.Budget
 }
 
 type server struct {
 	Config
-	counters  counters
-	originals *delivery.Originals
+	ciphertexts *otter.Cache[ciphertextID, *storeview.Object]
+	counters    counters
+	originals   *delivery.Originals
 }
 
 // access is the token that a route requires.
@@ -124,6 +128,7 @@ var routes = []route{
 	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectEncoded), accessTitle, (*server).getMultivariantPlaylist, false},
 	{http.MethodGet, trackPath + playlist.FileName, accessTitle, (*server).getMediaPlaylist, true},
 	{http.MethodGet, trackPath + playlist.InitFileName, accessTitle, (*server).getInitSegment, false},
+	{http.MethodGet, trackPath + playlist.KeyDirectory + "{key_id}", accessTitle, (*server).getDeliveryKey, false},
 	{http.MethodGet, trackPath + "{file}", accessTitle, (*server).getSegment, false},
 	{http.MethodPut, "/v1/sessions/{session_id}/demand", accessAnyToken, (*server).putDemand, false},
 	{http.MethodDelete, "/v1/sessions/{session_id}", accessAnyToken, (*server).deleteSession, false},
@@ -138,7 +143,7 @@ var routes = []route{
 // RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
-		Config: config,
+		Config: config, ciphertexts: newCiphertextCache(),
 		originals: delivery.NewOriginals(delivery.Config{
 			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
 			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand, Meter: &config.Sessions.Remuxes,

@@ -19,6 +19,8 @@ import (
 const (
 	FileName     = "playlist.m3u8"
 	InitFileName = "init.mp4"
+	// KeyDirectory precedes a key ID in the path of a key.
+	KeyDirectory = "keys/"
 )
 
 const header = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
@@ -127,7 +129,8 @@ func computeTargetDuration(manifest *segment.Manifest) time.Duration {
 }
 
 // WriteMedia writes the playlist that lists every segment of track. query is as for WriteMultivariant.
-func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.TrackInfo, query string) error {
+// Unless keyID is empty, the segments are encrypted with a key that derives from that segment key.
+func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.TrackInfo, keyID, query string) error {
 	timeline := manifest.GetTimeline(track)
 	output := bufio.NewWriterSize(writer, 32<<10)
 	fmt.Fprintf(output, "%s#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n",
@@ -136,6 +139,10 @@ func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.Tra
 		fmt.Fprintf(output, "#EXT-X-MAP:URI=\"%s%s\"\n", InitFileName, query)
 	}
 	suffix := GetSegmentExtension(track.Track) + query + "\n"
+	if keyID != "" { // After the map, which is not encrypted and so needs no IV.
+		fmt.Fprintf(output, "#EXT-X-KEY:METHOD=AES-128,URI=\"%s%s%s\"\n", KeyDirectory, keyID, query)
+		suffix = "." + keyID + suffix
+	}
 	var entry []byte
 	for index := range timeline.CountSegments() {
 		entry = append(entry[:0], "#EXTINF:"...)

@@ -92,7 +92,7 @@ func FuzzLabelStaysOneQuotedString(f *testing.F) {
 
 func TestMediaPlaylistHasFrameExactDurations(t *testing.T) {
 	var output strings.Builder
-	require.NoError(t, WriteMedia(&output, &segment.Manifest{Duration: 3 * time.Second}, &video, "?q"))
+	require.NoError(t, WriteMedia(&output, &segment.Manifest{Duration: 3 * time.Second}, &video, "", "?q"))
 	require.Equal(t, header+`#EXT-X-TARGETDURATION:6
 #EXT-X-MEDIA-SEQUENCE:0
 #EXT-X-PLAYLIST-TYPE:VOD
@@ -109,7 +109,7 @@ func TestDurationsDoNotDriftOverALongTitle(t *testing.T) {
 	manifest := &segment.Manifest{Duration: 10*time.Hour + 700*time.Millisecond}
 	for _, track := range []segment.TrackInfo{video, newAudio(0, ""), subtitles} {
 		var output strings.Builder
-		require.NoError(t, WriteMedia(&output, manifest, &track, ""))
+		require.NoError(t, WriteMedia(&output, manifest, &track, "", ""))
 		var start float64
 		for index, match := range regexp.MustCompile(`#EXTINF:(.*),`).FindAllStringSubmatch(output.String(), -1) {
 			require.InDelta(t, 2*index, start, 0.034)
@@ -132,7 +132,7 @@ func TestAllMediaPlaylistsShareOneTargetDuration(t *testing.T) {
 		}}
 		for _, track := range append(slices.Concat(tracks, manifest.Original.Tracks), *manifest.FindTrack(video.Track.ToAligned())) {
 			var output strings.Builder
-			require.NoError(t, WriteMedia(&output, manifest, &track, ""))
+			require.NoError(t, WriteMedia(&output, manifest, &track, "", ""))
 			require.Contains(t, output.String(), "#EXT-X-TARGETDURATION:"+expected+"\n", "track %s", track.Track)
 		}
 	}

@@ -27,7 +27,9 @@ func (p *Preparer) ReadIndexRecord(ctx context.Context, title segment.TitleRef) 
 	object, err := readiness.Fetch(ctx, title.Key(segment.TrackIndexRecord, count-1), func() error { return model.ErrNotFound })
 	if err != nil {
 		return segment.IndexRecord{}, err
-	} else if err := p.Titles.CheckSealing(func() context.Context { return ctx }, title.ID, title.TitleVersion, object.IsSealed); err != nil {
+	}
+	getContext := func() context.Context { return ctx }
+	if err := p.Titles.CheckSealing(getContext, title.ID, title.TitleVersion, object.IsSealed); err != nil {
 		return segment.IndexRecord{}, err
 	}
 	return segment.DecodeIndexRecord(object.Data)
