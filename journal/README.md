@@ -32,6 +32,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [health](health.md) | Faulty workers, health and memory |
 | [identity-provider](identity-provider.md) | JWKS, directories and revocations |
 | [encrypted-delivery](encrypted-delivery.md) | HLS AES-128 for shared caches |
+| [film-archive](film-archive.md) | Films: their costs, and an estimate from the codec |
 | [index-abort](index-abort.md) | One log index replaces abort records and incarnation numbers |
 | [index-bundles](index-bundles.md) | Index pages in compressed bundles |
 | [index-commit-cost](index-commit-cost.md) | The cost of a commit |
