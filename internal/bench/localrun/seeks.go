@@ -3,6 +3,7 @@ package localrun
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,8 +20,12 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// cancellationDelay lets the workers end the look-ahead of one seek before the next.
-const cancellationDelay = 500 * time.Millisecond
+const (
+	// cancellationDelay lets the workers end the look-ahead of one seek before the next.
+	cancellationDelay = 500 * time.Millisecond
+	// seekTimeout bounds the repetitions of a seek that the gateway refuses for now.
+	seekTimeout = time.Minute
+)
 
 // listSeekTitles returns Config.SeekCount titles for each clip, so that no seek finds a segment or a cached chunk.
 func (b *benchmark) listSeekTitles() (titles []*trace.Title) {
@@ -58,16 +63,28 @@ func (b *benchmark) measureSeeks(ctx context.Context, output io.Writer) error {
 // measureSeek returns the time from the request for a title to the last segment of its must window, at up to 720p.
 func (b *benchmark) measureSeek(ctx context.Context, id string, position time.Duration) (time.Duration, error) {
 	gateway, start, sessionID := b.gateways.ListClients()[0], time.Now(), fmt.Sprint("seek-", rand.Uint64())
+	for {
+		err := fetchMustWindow(ctx, gateway, sessionID, id, position)
+		elapsed := time.Since(start)
+		if refusal, isRefusal := errors.AsType[*client.Problem](err); !isRefusal || !refusal.IsRetryable() || elapsed > seekTimeout {
+			return elapsed, cmp.Or(err, gateway.DeleteSession(ctx, sessionID))
+		} else if err := wait.Sleep(ctx, refusal.RetryAfter); err != nil {
+			return elapsed, err
+		}
+	}
+}
+
+func fetchMustWindow(ctx context.Context, gateway *client.Client, sessionID, id string, position time.Duration) error {
 	title, err := gateway.GetTitle(ctx, id)
 	if err != nil {
-		return 0, err
+		return err
 	} else if len(title.Renditions) == 0 {
-		return 0, fmt.Errorf("title %s has no video", title.Name)
+		return fmt.Errorf("title %s has no video", title.Name)
 	}
 	video := title.Renditions[min(trace.DefaultTrack.Ordinal(), len(title.Renditions)-1)]
 	stated := client.Demand{Title: id, Rendition: video.Name, PositionSeconds: position.Seconds(), Rate: 1}
 	if _, err := gateway.PutDemand(ctx, sessionID, stated); err != nil {
-		return 0, err
+		return err
 	}
 	var group errgroup.Group
 	window := demand.ComputeCaps(position, stated.Rate, uint32(video.SegmentCount))[demand.Must]
@@ -79,7 +96,5 @@ func (b *benchmark) measureSeek(ctx context.Context, id string, position time.Du
 			})
 		}
 	}
-	err = group.Wait()
-	elapsed := time.Since(start)
-	return elapsed, cmp.Or(err, gateway.DeleteSession(ctx, sessionID))
+	return group.Wait()
 }
