@@ -10,6 +10,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [access](access.md) | Tokens and mutual TLS |
 | [admission](admission.md) | Admission by sustained cost, before the ledger |
 | [admission-ledger](admission-ledger.md) | Admission as one ledger, and the gain of each rule |
+| [admission-of-originals](admission-of-originals.md) | Admission to originals, by capacities that gateways measure |
 | [admission-real-video](admission-real-video.md) | Mild overload, small clusters and bursts, and an ablation of the scheduler's rules |
 | [audio-copy](audio-copy.md) | Copying AAC, and audio that cannot be copied |
 | [audio-limiter](audio-limiter.md) | The level of multichannel masters |

@@ -22,7 +22,7 @@ const (
 	// confirmationDelay is the mean wait that shows that a load near the measured capacity is still near the true one.
 	confirmationDelay = 75 * time.Millisecond
 	// The base latency is the lowest mean of the last one or two basePeriods. A higher one than maxBaseLatency is a queue.
-	basePeriod, maxBaseLatency = 30 * time.Second, time.Second
+	basePeriod, maxBaseLatency = 30 * time.Second, 2 * time.Second
 	// initialWindow operations may be open before any has ended. A newcomer counts as startOperationCount until its own show.
 	initialWindow, startOperationCount = 32, 2
 	// startTicks is the time for which those count as load, because a response starts only after its remux.

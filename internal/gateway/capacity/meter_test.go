@@ -112,6 +112,7 @@ func TestNobodyIsRefusedBelowTheCapacity(t *testing.T) {
 		{viewerCapacity: 1000, gatewayCount: 1, viewerCount: 800, arrivalPeriod: 100 * time.Second},
 		{viewerCapacity: 12_000, gatewayCount: 1, viewerCount: 5000, arrivalPeriod: 15 * time.Second},
 		{viewerCapacity: 1000, gatewayCount: 1, viewerCount: 700, arrivalPeriod: time.Minute, latency: 900 * time.Millisecond},
+		{viewerCapacity: 1000, gatewayCount: 1, viewerCount: 150, arrivalPeriod: time.Minute, latency: 1800 * time.Millisecond},
 		{viewerCapacity: 1000, gatewayCount: 1, viewerCount: 700, arrivalPeriod: time.Minute, slowShare: 0.1},
 		{viewerCapacity: 70_000, gatewayCount: 100, viewerCount: 50_000, arrivalPeriod: 2 * time.Minute},
 	} {
