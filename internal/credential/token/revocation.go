@@ -16,7 +16,9 @@ import (
 
 const revocationInterval = 2 * time.Second
 
-var revocationPattern = regexp.MustCompile(`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(.+)$`)
+// revocationPattern captures the claim, the rest of the line, and that rest without quotes, a final separator or a comment.
+// Both are revoked, because a value can contain those characters.
+var revocationPattern = regexp.MustCompile(`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(["']?(.+?)["']?\s*[,;]?(?:\s+#.*)?)$`)
 
 // revocation is the name and the value of a claim.
 type revocation struct{ claim, value string }
@@ -36,7 +38,7 @@ func (l *revocationList) readEntries() (map[revocation]bool, error) {
 	for number, line := range file.IterateLines {
 		if match := revocationPattern.FindStringSubmatch(line); match != nil {
 			claim := strings.ToLower(match[1])
-			entries[revocation{claim, match[2]}], entries[revocation{claim, strings.Trim(match[2], `"'`)}] = true, true
+			entries[revocation{claim, match[2]}], entries[revocation{claim, match[3]}] = true, true
 		} else if err == nil {
 			err = fmt.Errorf(`%s, line %d: expected "sub VALUE" or "jti VALUE"`, l.path, number)
 		}

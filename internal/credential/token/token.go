@@ -116,9 +116,10 @@ func parseGrant(parser *jwt.Parser, text string, findKey jwt.Keyfunc) (Grant, er
 		return Grant{}, convertParseError(err, hasValidAlgorithm)
 	}
 	// A provider lists all its scopes in the claim, in one string or as an array.
-	scopes := strings.Fields(strings.Trim(fmt.Sprint(payload.Scope), "[]"))
-	isOperator := payload.Scope == operatorScope ||
-		parsed.Method != jwt.SigningMethodHS256 && slices.Contains(scopes, operatorScope)
+	scopeText, _ := payload.Scope.(string)
+	scopeArray, _ := payload.Scope.([]any)
+	isOperator := scopeText == operatorScope || parsed.Method != jwt.SigningMethodHS256 &&
+		(slices.Contains(strings.Fields(scopeText), operatorScope) || slices.Contains(scopeArray, operatorScope))
 	grant := Grant{
 		TitleID: payload.Title, IsOperator: isOperator, Subject: payload.Subject, ID: payload.ID, ExpiresAt: payload.ExpiresAt.Time,
 	}

@@ -125,6 +125,8 @@ func TestProviderTokenNeedsItsKeyAlgorithmIssuerAndAudience(t *testing.T) {
 		{signWithCurve(fields{"exp": nil}), `"exp"`},
 		{signWithCurve(fields{"exp": 1}), "expired"},
 		{signWithCurve(fields{"title": nil, "scope": "openid operators"}), "neither"},
+		{signWithCurve(fields{"title": nil, "scope": []string{"camera operator"}}), "neither"},
+		{signWithCurve(fields{"title": nil, "scope": fields{"job": "camera operator"}}), "neither"},
 		{signWithCurve(fields{"directory": ""}), "directory 1 of 1"},
 	} {
 		grant, err := verifier.Verify(test.text, true)
@@ -254,6 +256,7 @@ func TestRevocationsFollowTheirFile(t *testing.T) {
 			{"Ada L\n", []bool{true, true, false}, true},
 			{"\ufeffjti=7 \r\n", []bool{true, true, false}, false},
 			{"jti\t7", []bool{false, true, false}, false},
+			{"sub 7 # left the course\nsub: \"Ada L\",\t# also", []bool{true, true, true}, false},
 		} {
 			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
 			time.Sleep(revocationInterval)
