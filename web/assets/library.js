@@ -3,6 +3,7 @@
 import { createElement, createTitleLink, getElement } from "./dom.js";
 import { splitPath } from "./format.js";
 import { fetchDocument, isAuthorizationError, isTransientError, showError } from "./page.js";
+import { getToken, parseClaims } from "./tokens.js";
 
 const PAGE_SIZE = 100;
 const TYPING_DELAY_MS = 150;
@@ -14,6 +15,8 @@ const moreButton = getElement("more-titles");
 const searchInput = /** @type {HTMLInputElement} */ (getElement("title-search"));
 let listing = new AbortController();
 let shownQuery = "";
+// Only an operator may search the whole source. Others search below the current directory.
+let searchesDirectory = Boolean(parseClaims(getToken(null)).directory);
 
 const getCurrentTitleId = () => new URLSearchParams(location.search).get("title");
 
@@ -23,7 +26,7 @@ export function showLibrary() {
   const titlePath = new URLSearchParams(`path=${getCurrentTitleId()?.replaceAll("~", "%") ?? ""}`).get("path") ?? "";
   const { q = "", directory = new URLSearchParams(location.search).get("directory") ?? splitPath(titlePath)[0] } = history.state ?? {};
   if (searchInput.value !== q) searchInput.value = q;
-  const query = String(new URLSearchParams(q.trim() ? { q } : { directory }));
+  const query = String(new URLSearchParams(q.trim() ? { q, ...(searchesDirectory && { directory }) } : { directory }));
   if (query !== shownQuery) loadEntries(query, "");
   markCurrentTitle();
 }
@@ -48,6 +51,10 @@ async function loadEntries(query, cursor) {
     showPage(query, cursor, await fetchDocument(`/v1/titles?limit=${PAGE_SIZE}&${query}&cursor=${cursor}`, { signal }));
   } catch (error) {
     if (signal.aborted) return;
+    if (isAuthorizationError(error) && !new URLSearchParams(query).has("directory")) {
+      searchesDirectory = true;
+      return showLibrary();
+    }
     // The holder of a playback link has no use for the list.
     library.hidden = isAuthorizationError(error) && Boolean(getCurrentTitleId());
     showError(getElement("titles-error"), error);
@@ -61,13 +68,14 @@ async function loadEntries(query, cursor) {
  * @param {TitleList} page
  */
 function showPage(query, cursor, { directories, titles, next_cursor: nextCursor }) {
-  const directory = new URLSearchParams(query).get("directory");
+  const parameters = new URLSearchParams(query);
+  const directory = parameters.get("directory");
   const elements = directory?.split("/").filter(Boolean) ?? [];
   const ancestors = elements.length > 0 ? ["", ...elements.map((_, index) => elements.slice(0, index + 1).join("/"))] : [];
   getElement("breadcrumbs").replaceChildren(...ancestors.map(createDirectoryLink));
   getElement("titles-error").replaceChildren();
   if (!cursor) entryList.replaceChildren();
-  entryList.append(...directories.map(createDirectoryLink), ...titles.map((title) => createEntryLink(title, directory === null)));
+  entryList.append(...directories.map(createDirectoryLink), ...titles.map((title) => createEntryLink(title, parameters.has("q"))));
   shownQuery = query;
   entryList.ariaBusy = null;
   library.hidden = false;

@@ -1,4 +1,4 @@
-// A tab keeps its latest operator tokens, and the latest playback tokens of each title.
+// A tab keeps its latest operator or directory tokens, and the latest playback tokens of each title.
 import { readStoredValue, storeValue } from "./storage.js";
 
 const MAX_TOKEN_COUNT = 2;
@@ -45,18 +45,19 @@ export function reloadWithToken(token) {
 
 /** Makes token that of the current page. @param {string} token */
 function saveToken(token) {
-  const key = hasOperatorScope(token) ? OPERATOR_KEY : formatStorageKey(getPageTitleId());
+  const { scope, directory } = parseClaims(token);
+  const key = directory || String(scope).split(/[ ,]/).includes("operator") ? OPERATOR_KEY : formatStorageKey(getPageTitleId());
   // A JWT is unchanged by the encoding. Other text becomes a valid header value, which the gateway refuses.
   const tokens = new Set([encodeURIComponent(token.trim()), ...listTokens(key)]);
   storeValue("sessionStorage", key, [...tokens].slice(0, MAX_TOKEN_COUNT).join(" "));
 }
 
-/** @param {string} token */
-function hasOperatorScope(token) {
+/** Returns the unverified claims of token. @returns {Record<string, unknown>} */
+export function parseClaims(token = "") {
   try {
-    return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).scope === "operator";
+    return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {
-    return false;
+    return {};
   }
 }
 

@@ -29,6 +29,19 @@ test("a fresh link replaces a refused token and keeps the position, and Back use
   await waitForPosition(page, 0);
 });
 
+for (const query of ["directory=course", "title=course~2Ffilm.mp4"]) {
+  test(`a directory token in a link with ${query} browses, searches and plays its directory`, async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto(`/?${query}#token=${process.env.DIRECTORY_TOKEN}`);
+    await page.locator("#titles").getByRole("link", { name: "film.mp4" }).waitFor();
+    await page.fill("#title-search", "other");
+    await page.locator("#titles").getByRole("link", { name: "film.mp4" }).waitFor({ state: "detached" });
+    await page.locator("#titles").getByRole("link", { name: "other.mp4" }).click();
+    await page.waitForResponse((response) => response.ok() && /other\.mp4.*\.m4s/.test(response.url()));
+    await waitForPosition(page, 1);
+  });
+}
+
 test("a wrong token is not reported as the expired one before it", async (testContext) => {
   const page = await createPage(testContext);
   await page.route("/v1/titles/film.mp4", (route) => route.request().headers().authorization === "Bearer old"
