@@ -85,18 +85,24 @@ func convertCues(markup *regexp.Regexp, texts ...string) []string {
 }
 
 // replaceCodes applies codeReplacer to those cues of one track whose backslashes are not literal. An ambiguousCode is literal
-// if the cues show that their writer did not use codes: one has a real line break, and none has an unambiguous code.
+// if the cues show that their writer did not use codes: none has an unambiguous code, and one has a real line break or
+// fewer than one in maxCuesPerCode has a code at all.
 func replaceCodes(texts []string) {
-	hasLineBreak, hasCode := false, false
+	const maxCuesPerCode = 20
+	hasLineBreak, hasCode, codeCueCount := false, false, 0
 	isLiteral := func(text string) bool {
 		return !strings.Contains(text, `\`) || literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, ""))
 	}
 	for _, text := range texts {
 		hasLineBreak = hasLineBreak || strings.Contains(strings.TrimSpace(text), "\n")
-		hasCode = hasCode || !isLiteral(text) && strings.Contains(ambiguousCode.ReplaceAllString(text, ""), `\`)
+		if !isLiteral(text) {
+			hasCode = hasCode || strings.Contains(ambiguousCode.ReplaceAllString(text, ""), `\`)
+			codeCueCount++
+		}
 	}
+	usesCodes := hasCode || !hasLineBreak && codeCueCount*maxCuesPerCode >= len(texts)
 	for index, text := range texts {
-		if !isLiteral(text) && (hasCode || !hasLineBreak || !ambiguousCode.MatchString(text)) {
+		if !isLiteral(text) && (usesCodes || !ambiguousCode.MatchString(text)) {
 			texts[index] = codeReplacer.Replace(text)
 		}
 	}

@@ -355,6 +355,11 @@ func TestOtherCuesDecideWhetherABackslashInANameIsText(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, cues[0].Text)
 		}
+		for plainCueCount, expected := range map[int]string{5: converted, 50: name} {
+			cues, err := ParseFile(formatCues(name, 1) + formatCues("one line", plainCueCount))
+			require.NoError(t, err)
+			require.Equal(t, expected, cues[0].Text)
+		}
 		packetText, err := DecodePacket("subrip", []byte("log in as\n"+name))
 		require.NoError(t, err)
 		require.Equal(t, "log in as\n"+name, packetText)
