@@ -69,7 +69,8 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand, intac
 func requireSameAudio(t *testing.T, samples, seekSamples, intactSamples []float32) {
 	// Two encodes differ in their quantization noise. A shift by two samples exceeds it.
 	const windowLength, maxError = 1024, 0.02
-	for start, wasEqual := 0, true; start+windowLength <= len(samples); start += windowLength {
+	const maxDamageCount = 4 // drawMPEGSource changes at most this many positions.
+	for start, wasEqual, unequalCount := 0, true, 0; start+windowLength <= len(samples); start += windowLength {
 		computeError := func(a, b []float32) float64 {
 			var energy float64
 			for index := start; index < start+windowLength; index++ {
@@ -81,7 +82,10 @@ func requireSameAudio(t *testing.T, samples, seekSamples, intactSamples []float3
 		if !wasEqual || computeError(seekSamples, intactSamples) < maxError {
 			require.Less(t, rmsError, maxError, "RMS error at %f s", float64(start)/48000)
 		}
-		wasEqual = rmsError < maxError
+		if wasEqual = rmsError < maxError; !wasEqual {
+			unequalCount++
+		}
+		require.LessOrEqual(t, unequalCount, maxDamageCount, "windows that equal neither seekSamples nor intactSamples")
 	}
 }
 
