@@ -8,6 +8,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | File | Decision |
 |---|---|
 | [access](access.md) | Tokens and mutual TLS |
+| [access-test](access-test.md) | An independent test of tokens, the S3 client and shared title lists |
 | [admission](admission.md) | Admission by sustained cost, before the ledger |
 | [admission-ledger](admission-ledger.md) | Admission as one ledger, and the gain of each rule |
 | [admission-of-originals](admission-of-originals.md) | Admission to originals, by capacities that gateways measure |

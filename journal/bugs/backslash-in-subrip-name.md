@@ -13,7 +13,7 @@
 | A dictionary | Needs every language, and `\Never` and `\Now` are words both ways |
 | **Evidence of how the track was written** | Chosen. A writer that leaves `\N` writes no real line break, or leaves codes in unambiguous positions too |
 
-**Fix.** `\N` between two words is text if a cue of the file has a real line break, and none has an unambiguous code. `\h` within a word
+**Fix.** `\N` between two words is text if a cue of the file has a real line break, and none has an unambiguous code. Generated captions have only cues of one line, so a file in which under 5% of the cues have a code counts as such evidence too. `\h` within a word
 is always text, since hard spaces indent rows or follow numbers and punctuation.
 
 **Why the rest stays open.** Without such evidence, two authors who mean different things write the same bytes, so no rule is right for both.

@@ -17,7 +17,7 @@ whole stream. Another decodes six ranges of 5 s, starting with the head, where m
 | Mix only the first two channels | A sample cannot prove that the others stay silent. Their sound would be lost |
 | **Samples choose between two mixes that both keep every channel** | Chosen. Sampling had been rejected because a later channel would clip, which the limiter now prevents |
 
-**Cost.** One ffmpeg process in the probe for each surround stream, or up to six. An index pass reads a title a second time if its other channels
+**Cost.** One ffmpeg process in the probe for each surround stream, or up to six. [Measured](../access-test.md#stereo-in-surround), that adds 0.1 to 0.3 s to the first play of a 5.1 film that is not indexed. An index pass reads a title a second time if its other channels
 are silent. A stream that uses them even once, as for a line-up tone, is surround. If the samples missed that, indexing gives the title a new version.
 
 **Test.** TestOnlyUnusedSurroundChannelsCostNoLevel.
