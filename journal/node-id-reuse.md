@@ -43,4 +43,4 @@ A wrong guess: the first schedule did not catch the first bug, because the old d
 - Seed 302 unmounted two of four disks while a third node was declared lost. Two blank nodes are no majority, so the store continued, and the
   remount then made their disks old. That exceeds f, and the simulation no longer draws it.
 - Seed 293: a recovering node served an entry whose commit index only it and a destroyed disk had, and a move of the other disks then ended that URL's epoch.
-  It is the [window of recovering nodes](bugs/newest-commits-after-quorum-loss.md).
+  It is the [window of recovering nodes](bugs/newest-commits-after-quorum-loss.md), which is now closed for nodes that are not members.

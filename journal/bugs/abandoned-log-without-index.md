@@ -11,4 +11,5 @@
 - **Fix:** each write of the log carries the index's applied position, and the list of its history's spans when that has changed. An idle node writes it within 250 ms. A node compares
   peers with the longer of the two histories. The last span alone would not do: the node that is ahead must judge a peer at any earlier index.
 - **Left:** a node that missed the restore, stopped within 250 ms of the backup's end and lost its index is compared only up to the backup.
-- **Test:** `TestScenarioAbandonedLogWithoutItsIndexIsNotApplied`. It replaces seed 2744, whose schedule any change of the protocol alters. With the planted bug `log-without-history` it reports the original symptom.
+- **Test:** `TestScenarioAbandonedLogWithoutItsIndexIsNotApplied`. It replaces seed 2744, whose schedule any change of the protocol alters. With the planted bug `log-without-history` it reports that the node kept its log after a snapshot.
+  It no longer waits for a read of those entries, which [another rule](newest-commits-after-quorum-loss.md) now prevents too.

@@ -18,3 +18,5 @@
 | Also fewer reads in transit | 40 | 425-640 ms | 0 |
 
 With limited processors, 20 runs now give 365 to 525 ms, and 10 gave 540 to 885 ms before.
+
+Later runs on four busy cores have less margin: 535 to 765 ms in 10 runs, and 575 to 805 ms in 10 before [leaders reported their overdue answers](leader-cannot-receive.md). The cause was not determined.

@@ -18,3 +18,14 @@ Even a change of k without cost would leave 10.1 s, so a fix needs a faster rejo
 **The margin of TestSaturatedProcessors.** Its roofline counts only shard bytes. In one run of 5 s the leader's queue was never idle: shards took 86.5%, 27,000
 packets 8.1%, and other bytes, mostly Raft's entries for eight followers, 5.5%. So the limit of 85% is 98% of what this design can reach, and 19 commits of 1,081
 decide the test. Four runs gave 85.4 to 86.5%. The limit is unchanged. More margin needs a leader that takes fewer shards than its followers.
+
+**Why it can fail on a busy machine.** The simulated processor charges 15 µs for each write to a connection, and real threads decide how many messages share a write. So the result is not
+independent of the machine, as the other virtual-time results are. Three runs each, on four busy cores:
+
+| Threads | Packets at the leader in 5 s | Goodput |
+|---|---|---|
+| 1 | 24,700 to 25,100 | 86.4 to 86.9% |
+| 3, as in the test | 26,000 to 26,200 | 85.2 to 86.2% |
+| 3, with the consensus messages of one event sent together (not kept) | 25,900 to 26,200 | 85.7 to 86.1% |
+
+The packets cost 0.4 points, and the unseeded arrivals about as much, of a margin of one point. The test is unchanged.

@@ -23,7 +23,7 @@ const (
 	// maxSpareSeconds is the longest wait of a write, a proposal or a grant on a node with spare capacity.
 	maxSpareSeconds = 0.05
 	// minIdleRatio of the node's cores must be idle, so that a repair takes none from a worker on the same machine.
-	minIdleRatio = 0.2
+	minIdleRatio = 0.1
 	// minChargedBytes makes a byte rate also limit the rate of small operations.
 	minChargedBytes = 16 << 10
 )

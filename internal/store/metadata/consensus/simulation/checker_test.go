@@ -69,6 +69,9 @@ func (c *checker) checkVersion(entry model.Entry) {
 // checkChanges verifies that all processes apply the same log and see the same versions.
 func (p *process) checkChanges(changes index.Changes) {
 	if p.hasAbandonedDisk {
+		if changes.IsReset {
+			p.coverage["snapshot on an abandoned disk"]++
+		}
 		return // It replays its own log. Once it serves reads, its whole log and index are checked.
 	}
 	state := p.storage.Index.GetState()

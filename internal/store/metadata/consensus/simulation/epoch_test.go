@@ -192,6 +192,7 @@ func TestScenarioAbandonedLogWithoutItsIndexIsNotApplied(t *testing.T) {
 				sim.commitBarrier(nodes[0])
 			}
 			i.healAndCheck()
+			checkProperty(sim.coverage["snapshot on an abandoned disk"] == 0, "node %d kept its log after a snapshot", skipped.id)
 		})
 		require.NoError(t, violation)
 		require.Equal(t, 1, sim.coverage["refused abandoned disk"])
