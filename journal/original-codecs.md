@@ -39,7 +39,11 @@ Tested in Chromium 156, which decodes VP9, AV1 and Opus but not HEVC. Firefox 15
   requests have `Sec-Fetch-Dest: video`, a `Range` and an `Accept-Encoding` that ends in `*;q=0`.
 - The other players that get only H.264 are listed by user agent, and only ffmpeg was run. An allowlist would have kept originals from every unknown client
   that follows RFC 8216. Safari, ExoPlayer and televisions were not tested.
-- The renditions stay on the grid. Aligned ones would make each cold seek of a player without the codec wait for up to seven encodes.
+- The renditions first stayed on the grid, so that a player without the codec would not wait for up to seven encodes at a cold seek. But beside AV1 with
+  8 s GOPs, a switch then froze the built-in player and hls.js for 6.0 s. Two earlier runs had hidden that: libvpx had added keyframes to the clips.
+  The renditions are now aligned as for H.264 (0.08 and 0.10 s), and the built-in player takes `encoded.m3u8` if it lacks the codec.
+- In 8 of 40 runs on loaded cores, a paused seek to 17 ms before a buffered range of VP9 showed that range's first frame, one frame late. Chromium had
+  not waited for the previous segment. That is probably its tolerance for any codec, but H.264 was not run so.
 - hls.js chose encoded AAC over mono Opus. Wrong guess: that it prefers the codec, which `SCORE` did not change. It prefers two channels, so mono Opus
   is declared as stereo. It prefers stereo to surround too, so the built-in player asks for `audio=original`.
 

@@ -80,11 +80,7 @@ function createHlsEngine(HlsPlayer, video, options) {
   hls.on(Events.AUDIO_TRACK_SWITCHING, () => onTrackChange("audio"));
   hls.on(Events.SUBTITLE_TRACK_SWITCH, () => onTrackChange("subtitles"));
   hls.on(Events.ERROR, (_, data) => handleHlsError(hls, data, options));
-  // The menu also offers the renditions that the default playlist leaves out. hls.js would prefer encoded stereo to copied surround.
-  const decodesAudio = title.original?.audio_tracks.every(({ codec }) =>
-    HlsPlayer.getMediaSource()?.isTypeSupported(`audio/mp4;codecs=${codec}`));
-  const completeName = decodesAudio ? "/all.m3u8?audio=original&" : "/all.m3u8?";
-  hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", completeName) : playlistUrl);
+  hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", selectPlaylist(HlsPlayer, title.original)) : playlistUrl);
   hls.attachMedia(video);
   return {
     getTracks: () => switcher.getDemandedTracks(),
@@ -118,6 +114,20 @@ function createHlsEngine(HlsPlayer, video, options) {
       hls.destroy();
     },
   };
+}
+
+/**
+ * Returns the file name of the playlist with all that the menu can offer, and the start of its query.
+ * @param {typeof Hls} HlsPlayer
+ * @param {Track & {audio_tracks: Track[]}} original
+ */
+function selectPlaylist(HlsPlayer, original) {
+  const canDecode = (/** @type {string} */ kind, /** @type {Track} */ { codec }) =>
+    !codec || HlsPlayer.getMediaSource()?.isTypeSupported(`${kind}/mp4;codecs=${codec}`);
+  // A cold seek in the aligned renditions of all.m3u8 would wait for more encodes.
+  if (!canDecode("video", original)) return "/encoded.m3u8?";
+  // hls.js would prefer encoded stereo to copied surround.
+  return original.audio_tracks.every((track) => canDecode("audio", track)) ? "/all.m3u8?audio=original&" : "/all.m3u8?";
 }
 
 /**

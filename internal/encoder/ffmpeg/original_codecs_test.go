@@ -173,6 +173,11 @@ func TestSegmentThatNoEncodeCanReplaceEndsTheCopy(t *testing.T) {
 	require.NotErrorIs(t, err, media.ErrNeedsEncode)
 }
 
+func TestRenditionsAreAlignedWithLongGOPsOfVP9(t *testing.T) {
+	t.Parallel()
+	require.True(t, probeWithOriginal(t, generateFilm(t, "webm", vp9Encoder+" -g 100")).Manifest.Original.HasAlignedRenditions)
+}
+
 func TestStoredVersionGainsAnOriginalWithoutOtherChanges(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]string{"vp9.webm": vp9Encoder + " -c:a libopus", "h264.mp4": "-g 100"} {

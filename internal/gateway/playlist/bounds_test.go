@@ -94,7 +94,7 @@ func TestOriginalAboveTheViewersLimitIsLastOrAbsent(t *testing.T) {
 
 func TestCodecThatSomePlayersLackIsListedWithEveryFallback(t *testing.T) {
 	manifest, audio := newLadderManifest(), newAudio(0, "")
-	manifest.Duration, manifest.Tracks = 9*time.Second, append(manifest.Tracks[:2], audio)
+	manifest.Duration, manifest.Tracks = 2*time.Second, append(manifest.Tracks[:2], audio)
 	manifest.Tracks[0].Codec, manifest.Tracks[1].Codec, manifest.Original.Tracks[0].Codec = "avc1", "avc1", "vp09"
 	audio.Track, audio.Codec = audio.Track.ToCopied(), "opus"
 	manifest.Original.Tracks = append(manifest.Original.Tracks, audio)
@@ -107,7 +107,9 @@ func TestCodecThatSomePlayersLackIsListedWithEveryFallback(t *testing.T) {
 	require.Equal(t, "original-audio-0 original+opus 360p+opus 720p+opus",
 		listStreams(t, manifest, SelectAll, Bounds{DecodesCopiedAudio: true}))
 
-	manifest.Original.IsStandalone = true
+	manifest.Duration = 9 * time.Second
+	require.Equal(t, "audio-0 360p+mp4a 720p+mp4a", listStreams(t, manifest, SelectDefault, Bounds{}), "a switch would freeze")
+	manifest.Duration, manifest.Original.IsStandalone = 2*time.Second, true
 	require.Equal(t, "audio-0 360p+mp4a 720p+mp4a", listStreams(t, manifest, SelectDefault, Bounds{}))
 	manifest.Tracks = append(manifest.Tracks, newAudio(2, ""))
 	require.Equal(t, "audio-0 audio-2 original+mp4a", listStreams(t, manifest, SelectOriginal, Bounds{}), "a group has one codec")

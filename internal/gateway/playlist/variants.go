@@ -37,8 +37,7 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 		for offset := range renditions {
 			renditions[offset].Track = renditions[offset].Track.ToAligned()
 		}
-	case manifest.Original.IsStandalone,
-		!original.NeedsFallback() && manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
+	case manifest.Original.IsStandalone, manifest.GetTimeline(original).FindLongestDuration() > segment.MaxUnalignedDuration:
 		return renditions
 	}
 	if peak, lowest := manifest.FindLowestRenditionPeak(), &renditions[0]; peak > 0 {

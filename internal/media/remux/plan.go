@@ -70,8 +70,7 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 	video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond)
 	if err = limits.checkTrack(&video, err); err == nil {
 		original.Tracks, original.HasOverlaps = []segment.TrackInfo{video}, plan.Video.KeepsDurations
-		// Players that lack the codec of the original must not wait for aligned segments.
-		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video, limits.KeepsGrid || video.NeedsFallback())
+		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video, limits.KeepsGrid)
 	} else if err := recordRefusal(original, segment.TrackOriginal, err); err != nil {
 		return nil, err
 	}
