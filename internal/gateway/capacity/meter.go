@@ -202,7 +202,11 @@ func (m *Meter) getBaseLatency() time.Duration {
 	return base
 }
 
-func (m *Meter) getMaxLatency() time.Duration { return m.getBaseLatency() + maxQueueDelay }
+// getMaxLatency allows a slow resource half of its base latency, because its open operations vary by more than maxQueueDelay.
+func (m *Meter) getMaxLatency() time.Duration {
+	base := m.getBaseLatency()
+	return base + max(maxQueueDelay, base/2)
+}
 
 // getTick returns the tick that is age ticks before the current one.
 func (m *Meter) getTick(age int) *tick { return &m.ticks[(m.tickNumber-age+tickCount)%tickCount] }
