@@ -93,7 +93,7 @@ func (f *frameChecker) verifyFrames(ctx context.Context, recorded *history.Write
 		decoders.Go(func() {
 			fetched := framecode.Track{
 				InitSegment: f.initSegments[track], IsAudio: strings.Contains(track.name, "audio"),
-				IsOriginal: track.name == segment.TrackOriginal.String(),
+				IsOriginal: strings.HasPrefix(track.name, segment.TrackOriginal.String()),
 			}
 			for _, fetched.Segments = range layers {
 				if err := track.video.VerifyTrack(ctx, fetched); err != nil {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -23,7 +24,7 @@ type Track struct {
 	// Segments holds bodies by index.
 	Segments map[uint32][]byte
 	IsAudio  bool
-	// IsOriginal means that video is cut at each keyframe of the source.
+	// IsOriginal means that the track is cut at each keyframe of the source.
 	IsOriginal bool
 }
 
@@ -41,8 +42,10 @@ func (v Video) VerifyTrack(ctx context.Context, track Track) error {
 		}
 		var err error
 		switch {
+		case track.IsAudio && track.IsOriginal:
+			err = verifyAudio(ctx, input, indexes, v.KeyframeInterval)
 		case track.IsAudio:
-			err = verifyAudio(ctx, input, indexes)
+			err = verifyAudio(ctx, input, indexes, segment.Duration)
 		case track.IsOriginal:
 			err = v.verifyVideo(ctx, input, indexes, int(v.KeyframeInterval.Seconds()*framesPerSecond))
 		default:
@@ -81,13 +84,13 @@ func (v Video) verifyVideo(ctx context.Context, input []byte, indexes []uint32, 
 	return nil
 }
 
-func verifyAudio(ctx context.Context, input []byte, indexes []uint32) error {
+func verifyAudio(ctx context.Context, input []byte, indexes []uint32, duration time.Duration) error {
 	_, times, err := decodeFrames(ctx, input)
 	if err != nil {
 		return err
 	}
 	for _, index := range indexes {
-		reached, end := segment.GetStart(index).Seconds(), segment.GetStart(index+1).Seconds()
+		reached, end := float64(index)*duration.Seconds(), float64(index+1)*duration.Seconds()
 		for len(times) > 0 && math.Abs(times[0]-reached) <= audioToleranceSeconds {
 			reached, times = times[0], times[1:]
 		}

@@ -125,6 +125,7 @@ func (t *Title) loadCopies(
 		return nil, false, cmp.Or(err, readErr)
 	}
 	copies, decodeErr := segment.DecodeCopies(key.Track, stored.Data, stored.Digest)
+	t.view.Counters.StoreReads.Add(int64(max(len(copies)-1, 0))) // It counts segments, and readStored has counted one.
 	if len(copies) == 0 || copies[0].Data != nil {
 		built = nil
 		for _, copied := range copies {
