@@ -172,6 +172,8 @@ type RemuxResponse struct {
 	SegmentLengths []uint32 `protobuf:"varint,9,rep,packed,name=segment_lengths,json=segmentLengths,proto3" json:"segment_lengths,omitempty"`
 	// The SHA-256 of each segment's plaintext.
 	Digests [][]byte `protobuf:"bytes,8,rep,name=digests,proto3" json:"digests,omitempty"`
+	// Unless is_sealed, the result of ComputeChecksum for each segment.
+	Checksums []uint32 `protobuf:"fixed32,12,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	// Each segment is sealed with a segment key, which also authenticates its digest.
 	IsSealed bool `protobuf:"varint,2,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// This call committed the segments or their digests. Otherwise the caller must compare them with the store.
@@ -239,6 +241,13 @@ func (x *RemuxResponse) GetSegmentLengths() []uint32 {
 func (x *RemuxResponse) GetDigests() [][]byte {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *RemuxResponse) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
 	}
 	return nil
 }
@@ -386,11 +395,12 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\x0estored_digests\x18\b \x03(\fR\rstoredDigestsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
-	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xa5\x03\n" +
+	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xc3\x03\n" +
 	"\rRemuxResponse\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\x12'\n" +
 	"\x0fsegment_lengths\x18\t \x03(\rR\x0esegmentLengths\x12\x18\n" +
-	"\adigests\x18\b \x03(\fR\adigests\x12\x1b\n" +
+	"\adigests\x18\b \x03(\fR\adigests\x12\x1c\n" +
+	"\tchecksums\x18\f \x03(\aR\tchecksums\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12!\n" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x128\n" +
 	"\afailure\x18\x04 \x01(\v2\x1e.playhead.scheduler.v1.FailureR\afailure\x12!\n" +

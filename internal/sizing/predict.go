@@ -20,7 +20,7 @@ const (
 	// repeatedReadFactor covers the workers that read the same source bytes, for the parts, tracks and claims of one play.
 	repeatedReadFactor = 2
 	// deliveryCores is the CPU that a worker needs for the requests and commits of one viewer of an original.
-	deliveryCores = 0.004
+	deliveryCores = 0.0015
 	maxLoad       = 0.9
 	// maxCopiedObjectBytes is the default size up to which the store keeps whole copies.
 	maxCopiedObjectBytes = 64 << 10

@@ -18,12 +18,12 @@ func TestHitsSaveRemuxesOnlyIfOriginalsAreStored(t *testing.T) {
 	scenario := Scenario{ViewerCount: 1000, OriginalShare: 1, HitRatio: 0.5, StoreNodeCount: 3}
 
 	stored := sample.PredictResources(scenario, false)
-	require.Equal(t, 6, stored.WorkerCores)
+	require.Equal(t, 5, stored.WorkerCores)
 	require.InEpsilon(t, 750e6, stored.SourceBytesPerSecond, 1e-9)
 	require.InEpsilon(t, 250e6*1.5*86400, stored.DiskBytesPerDay, 1e-3)
 
 	digestOnly := sample.PredictResources(scenario, true)
-	require.Equal(t, 12, digestOnly.WorkerCores)
+	require.Equal(t, 9, digestOnly.WorkerCores)
 	require.InEpsilon(t, 1500e6, digestOnly.SourceBytesPerSecond, 1e-9)
 	require.Less(t, digestOnly.DiskBytesPerDay, stored.DiskBytesPerDay/1000)
 }

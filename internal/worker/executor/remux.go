@@ -137,6 +137,8 @@ func (e *Executor) addCopies(
 			}
 			bufferpool.Put(copied.Data)
 			copied.Data = sealed
+		} else {
+			response.Checksums = append(response.Checksums, workerpb.ComputeChecksum(copied.Data, copied.Digest[:]))
 		}
 		response.Segments, response.Digests = append(response.Segments, copied.Data), append(response.Digests, copied.Digest[:])
 	}

@@ -68,7 +68,9 @@ func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxReque
 
 func buildResponse(data []byte) *workerpb.RemuxResponse {
 	digest := segment.ComputeDigest(data)
-	return &workerpb.RemuxResponse{Segments: [][]byte{data}, Digests: [][]byte{digest[:]}}
+	return &workerpb.RemuxResponse{
+		Segments: [][]byte{data}, Digests: [][]byte{digest[:]}, Checksums: []uint32{workerpb.ComputeChecksum(data, digest[:])},
+	}
 }
 
 func startPool(t *testing.T, workerCount int, codes ...problem.Code) *Pool {
@@ -239,13 +241,14 @@ func TestSegmentThatDiffersFromItsDigestIsRefused(t *testing.T) {
 	keys, err := keyring.Load(path)
 	require.NoError(t, err)
 	for _, isSealed := range []bool{false, true} {
-		for _, isIntact := range []bool{false, true} {
+		for _, damage := range []string{"none", "digest", "segment"} {
 			response := buildResponse([]byte("segment"))
 			if response.IsSealed = isSealed; isSealed {
 				response.Segments[0], _ = keys.SealWithDigest(key, segment.Digest(response.GetDigests()[0]), response.GetSegments()[0])
 			}
-			if !isIntact {
-				response.Digests[0][0]++
+			isIntact := damage == "none"
+			if damaged := map[string][]byte{"digest": response.GetDigests()[0], "segment": response.GetSegments()[0]}[damage]; !isIntact {
+				damaged[len(damaged)-1]++
 			}
 			built, err := NewPool(rpc.Transport{}, keys, nil).openResponse(key, response)
 			if require.Equal(t, isIntact, err == nil, "isSealed: %v, error: %v", isSealed, err); isIntact {

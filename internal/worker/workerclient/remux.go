@@ -70,8 +70,9 @@ func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (
 			err = problem.Errorf(problem.WrongKey, "%s is sealed and no segment key is configured", key)
 		case object.IsSealed:
 			object.Data, err = p.unsealer.OpenWithDigest(key, object.Digest, data)
-		case segment.ComputeDigest(data) != object.Digest:
-			err = problem.Errorf(problem.Busy, "%s differs from the digest that its worker has computed", key)
+		case offset >= len(response.GetChecksums()) ||
+			workerpb.ComputeChecksum(data, object.Digest[:]) != response.GetChecksums()[offset]:
+			err = problem.Errorf(problem.Busy, "%s differs from the checksum that its worker has computed", key)
 		}
 		if err != nil {
 			return nil, err
