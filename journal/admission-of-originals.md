@@ -61,6 +61,10 @@ All viewers arrive within 15 s. A role's CPU time was limited with SIGSTOP and S
 | The gateway on 0.2 cores | 300 | 178 to 211 | 0, 0.039 | 56 |
 | The link above | 250 | 137 to 176 | 0.007, 0.006 | Not run |
 
+A third round, after remuxes had become cheaper, gave 0% for the store (280 viewers), 0.01% for the source and 0% for the worker (280).
+**The gateway on 0.2 cores then failed with 400 viewers: 7.1% and 16.6% in two runs.** Nobody waited for 10 s, and then delivery collapsed for 5 s and the gateway lost store nodes.
+The probable cause is that requests queue for its CPU outside the measured calls, and that its own limit starts only at 250 sessions. Not tried: counting that delay in `AdmitToOriginal`.
+
 The store pays most for the margin: it delivered 26 to 41 MB/s, and 42 to 67 without admission, probably in larger batches.
 The worker on a whole core, before [pairs](paired-segments.md), had 0.004% with 500 viewers, at 90% CPU use. The limited worker used only 73% of its share, and the status
 blamed the source, because its share is unknown to the scheduler. The store's own measure of its rate missed a store that lacks CPU time, so the status follows the time of commits.
