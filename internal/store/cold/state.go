@@ -86,6 +86,11 @@ func (t *Tier) registerMetrics() {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bytes", Help: "Size of all packs of the store."},
 		func() float64 { return float64(t.GetState().GetPackBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "unpacked_segments", Help: "Entries of segments that are not in a pack."},
+		func() float64 {
+			segmentCount, _ := t.index.GetUsage().CountEntries()
+			return float64(segmentCount)
+		})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "writable", Help: "1 if this node can move segments."}, func() float64 {
 		if t.GetState().GetIsWritable() {
 			return 1
