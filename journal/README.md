@@ -19,6 +19,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [baseline](baseline.md) | The baseline |
 | [block-digests](block-digests.md) | Stored block digests, and the reads of an index pass |
 | [cheaper-encodes](cheaper-encodes.md) | Quantizers without look-ahead, and less deblocking |
+| [bounded-buffer](bounded-buffer.md) | Values in entries, totals, merged packs and frees by address |
 | [cold-seek](cold-seek.md) | A cold seek faster than a bare ffmpeg process |
 | [cold-tier](cold-tier.md) | Packs in object storage, their index, and who may delete them |
 | [consensus-elections](consensus-elections.md) | Failover in under a second without spurious elections |

@@ -14,14 +14,8 @@ import (
 
 const deletionPollInterval = 10 * time.Millisecond
 
-// EraseDeletedKeys returns once no table of db, and no quarantined copy of it, holds a key in
-// ranges that was deleted before the call. No pebble.Snapshot from before that deletion may be open.
-func (c Config) EraseDeletedKeys(ctx context.Context, db *pebble.DB, ranges ...pebble.KeyRange) error {
-	for _, keys := range ranges {
-		if err := db.Compact(ctx, keys.Start, keys.End, true); err != nil {
-			return err
-		}
-	}
+// EraseObsoleteFiles returns once the tables that db has replaced before the call, and a quarantined copy of it, are deleted.
+func (c Config) EraseObsoleteFiles(ctx context.Context, db *pebble.DB) error {
 	// Pebble deletes the inputs of a compaction in the background. The output of one that is in progress is not live yet.
 	names, err := c.ListFiles(".sst")
 	for err == nil && len(names) > 0 {

@@ -10,11 +10,15 @@ import (
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/database"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/model/codec"
 )
 
 // titleCompactionBytes is about what the compaction of one title version rewrites, at any size of the index.
 const titleCompactionBytes = 128 << 20
+
+// maxCompactionRounds allows for an automatic compaction that moves an entry to a lower level ahead of its deletion.
+const maxCompactionRounds = 4
 
 // ErrSnapshotOpen means that a snapshot keeps the values of retired title versions on the disk.
 var ErrSnapshotOpen = errors.New("another store node is copying the index")
@@ -58,14 +62,9 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		} else if x.HasCheckpoint() {
 			return ErrSnapshotOpen
 		}
-		var ranges []pebble.KeyRange
-		for _, title := range titles {
-			ranges = append(ranges, pebble.KeyRange{Start: encodeTombstoneKey(title), End: encodeTitleEnd(title)})
-		}
-		if int64(len(ranges))*titleCompactionBytes > db.Metrics().Total().TablesSize {
-			ranges = []pebble.KeyRange{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
-		}
-		if err := x.config.Join(currentDirectory).EraseDeletedKeys(ctx, db, ranges...); err != nil {
+		if err := compactTitles(ctx, db, titles); err != nil {
+			return err
+		} else if err := x.config.Join(currentDirectory).EraseObsoleteFiles(ctx, db); err != nil {
 			return err
 		} else if x.HasCheckpoint() { // It was opened meanwhile.
 			return ErrSnapshotOpen
@@ -77,6 +76,33 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// compactTitles returns once the live tables of db hold no entry of titles, which are sorted and retired.
+func compactTitles(ctx context.Context, db *pebble.DB, titles []segment.TitleVersion) error {
+	for range maxCompactionRounds {
+		var ranges []pebble.KeyRange
+		for _, title := range titles {
+			entries := pebble.KeyRange{Start: encodeEntryKey(title.Key(0, 0)), End: encodePackKey(model.PackName{Title: title})}
+			statistics, err := db.ScanStatistics(ctx, entries.Start, entries.End, pebble.ScanStatisticsOptions{})
+			if counts := statistics.Accumulated.KindsCount; err != nil {
+				return err
+			} else if counts[pebble.InternalKeyKindSet]+counts[pebble.InternalKeyKindSetWithDelete] > 0 {
+				ranges = append(ranges, entries)
+			}
+		}
+		if len(ranges) == 0 {
+			return nil
+		} else if int64(len(ranges))*titleCompactionBytes > db.Metrics().Total().TablesSize {
+			ranges = []pebble.KeyRange{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
+		}
+		for _, entries := range ranges {
+			if err := db.Compact(ctx, entries.Start, entries.End, true); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.New("the index still holds purged entries after its compaction")
 }
 
 // FlushThrough makes the log entries through logIndex durable in the index, or fails if it has not applied them.

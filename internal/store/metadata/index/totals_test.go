@@ -1,6 +1,8 @@
 package index_test
 
 import (
+	"bytes"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -176,4 +178,27 @@ func (x *testIndex) requireNoCommittedPackIsPending(titles []segment.TitleVersio
 			isCommitted[record.PackName] = true
 		}
 	}
+}
+
+func TestErasureRemovesAValueFromTheLowestLevel(t *testing.T) {
+	fs := vfs.NewMem()
+	x, value := openIndex(t, fs, 1), []byte("secret value")
+	countCopies := func() (count int) {
+		names, err := fs.List("/index/current")
+		require.NoError(t, err)
+		for _, name := range names {
+			if file, err := fs.Open("/index/current/" + name); err == nil { // Pebble deletes files meanwhile.
+				content, _ := io.ReadAll(file)
+				count += bytes.Count(content, value)
+				require.NoError(t, file.Close())
+			}
+		}
+		return count
+	}
+	x.applyOne(index.Commit{Key: testKey, Size: len(value), Value: value})
+	require.NoError(t, x.CompactAll())
+	x.applyOne(index.RetireTitle{Title: testTitle})
+	require.Positive(t, countCopies())
+	require.NoError(t, x.EraseRetiredValues(t.Context()))
+	require.Zero(t, countCopies())
 }

@@ -48,6 +48,9 @@ func (l *Log) EraseCompactedEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return l.config.EraseDeletedKeys(ctx, db, pebble.KeyRange{Start: encodeKey(0), End: metadataKey})
+		if err := db.Compact(ctx, encodeKey(0), metadataKey, true); err != nil {
+			return err
+		}
+		return l.config.EraseObsoleteFiles(ctx, db)
 	})
 }
