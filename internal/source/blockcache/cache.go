@@ -51,6 +51,8 @@ type entry struct {
 	err      error
 	// usedAt is guarded by Cache.mutex.
 	usedAt time.Time
+	// isTail marks the copy of the end of a transient load.
+	isTail bool
 	// referenceCount counts the cache, the load and each read in progress.
 	referenceCount atomic.Int32
 }
@@ -81,8 +83,8 @@ func (e *entry) copyAndRelease(ctx context.Context, buffer []byte, offset int64)
 // Cache holds the most recently used blocks.
 type Cache struct {
 	maxBytes, readAheadBytes int64
-	// isTransient is set by WithTransientCache.
-	isTransient bool
+	// transient is set by WithTransientCache.
+	transient *transientState
 	// loadingBytes bounds the memory of loads in progress, which eviction cannot free.
 	loadingBytes *fairshare.Semaphore[string]
 
@@ -125,6 +127,8 @@ func (c *Cache) GetUsedBytes() int64 {
 // contentView is the part of a Cache that holds one Content, during one read.
 type contentView struct {
 	*Cache
+	// shared differs from Cache if that is private.
+	shared    *Cache
 	contentID string
 	content   Content
 	readTime  time.Time
@@ -132,12 +136,12 @@ type contentView struct {
 
 // ReadAt reads content as source.File does. Equal contentIDs must mean equal content.
 func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, buffer []byte, offset int64) (int, error) {
+	view, count := contentView{c, c, contentID, content, time.Now()}, 0
 	if offset < 0 {
 		return 0, fmt.Errorf("read offset %d is negative", offset)
 	} else if private, isPrivate := ctx.Value(privateCacheKey{}).(*Cache); isPrivate {
-		c = private
+		view.Cache = private
 	}
-	view, count := contentView{c, contentID, content, time.Now()}, 0
 	for position := offset; position < content.Size(); position = offset + int64(count) {
 		loading := view.startLoads(ctx, source.Range{Start: position, End: offset + int64(len(buffer))})
 		copied, err := loading.copyAndRelease(ctx, buffer[count:], position)
@@ -205,16 +209,15 @@ func (v contentView) findEntryLocked(offset int64) *entry {
 // ensureEntryLocked returns a reference to the entry that holds offset. A new one also holds the missing blocks that follow, up
 // to end. All readers share its load, which therefore outlives the cancellation of the reader that started it.
 func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *entry {
-	if existing := v.findEntryLocked(offset); existing != nil {
-		v.entries.Get(blockKey{v.contentID, existing.Start})
-		existing.usedAt = v.readTime
-		existing.referenceCount.Add(1)
+	if existing := v.useEntryLocked(offset); existing != nil {
 		return existing
+	} else if borrowed := v.borrowEntry(offset); borrowed != nil {
+		return borrowed
 	}
 	extent := v.content.LocateExtent(offset)
 	start := extent.LocatePiece(offset, BlockBytes).Start
 	switch {
-	case v.isTransient:
+	case v.transient != nil:
 		extent, start, end = v.selectTransientLoadLocked(offset, end)
 		ctx = source.MarkPipelined(ctx)
 	case source.PrefersFewRequests(ctx):
@@ -222,16 +225,37 @@ func (v contentView) ensureEntryLocked(ctx context.Context, offset, end int64) *
 	default:
 		end = min(end, start+maxLoadBytes)
 	}
-	created := &entry{Range: source.Range{Start: start, End: start}, isLoaded: make(chan struct{})}
-	for created.End < min(end, extent.End) && v.entryByBlock[blockKey{v.contentID, created.End}] == nil {
-		v.entryByBlock[blockKey{v.contentID, created.End}] = created
-		created.End = min(created.End+BlockBytes, extent.End)
+	created := v.addEntryLocked(start, min(end, extent.End), 2)
+	if v.transient != nil {
+		v.transient.recordLoad(v, created)
 	}
-	created.referenceCount.Store(3)
+	go v.loadEntry(context.WithoutCancel(ctx), created)
+	return created
+}
+
+// useEntryLocked returns a reference to the entry that holds offset, or nil.
+func (v contentView) useEntryLocked(offset int64) *entry {
+	existing := v.findEntryLocked(offset)
+	if existing != nil {
+		v.entries.Get(blockKey{v.contentID, existing.Start})
+		existing.usedAt = v.readTime
+		existing.referenceCount.Add(1)
+	}
+	return existing
+}
+
+// addEntryLocked adds an entry without data for the missing blocks from start on, up to end.
+// The caller gets referenceCount references.
+func (v contentView) addEntryLocked(start, end int64, referenceCount int32) *entry {
+	created := &entry{Range: source.Range{Start: start, End: start}, isLoaded: make(chan struct{})}
+	for created.End < end && v.entryByBlock[blockKey{v.contentID, created.End}] == nil {
+		v.entryByBlock[blockKey{v.contentID, created.End}] = created
+		created.End = min(created.End+BlockBytes, v.content.LocateExtent(created.End).End)
+	}
+	created.referenceCount.Store(1 + referenceCount)
 	created.usedAt = v.readTime
 	v.entries.RemoveOldest(func(oldest *entry) bool { return created.usedAt.Sub(oldest.usedAt) > maxIdleTime })
 	v.entries.Add(blockKey{v.contentID, start}, created)
-	go v.loadEntry(context.WithoutCancel(ctx), created)
 	return created
 }
 
