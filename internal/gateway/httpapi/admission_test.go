@@ -92,3 +92,17 @@ func TestASwitchFromTheOriginalIsAdmittedLikeANewcomer(t *testing.T) {
 		require.Empty(h, h.schedulers.listDemands())
 	})
 }
+
+// After 0.6 s without an answer, a client moves to another gateway, on which it is a newcomer again.
+func TestQueuedNewcomerToAnOriginalIsAnsweredBeforeItFailsOver(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		for range 100 {
+			h.Sessions.Remuxes.StartOperation()
+		}
+		startTime := time.Now()
+		result := decodeResponse[client.DemandResult](h, h.putDemand(originalStatement))
+		require.Less(h, time.Since(startTime), 600*time.Millisecond)
+		require.Positive(h, result.Waiting.GetRetryDelay())
+	})
+}

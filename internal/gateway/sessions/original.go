@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxRemuxPacingTime is the time for which a newcomer to an original is postponed before it is refused.
-	maxRemuxPacingTime = time.Second
 	// cpuLimitRetention covers the time for which admission keeps the load below that at which the CPU delay showed.
 	cpuLimitRetention = 45 * time.Second
 )
@@ -23,7 +21,7 @@ func (t *Table) MayRemux(id ID) (mayRemux bool) {
 }
 
 // AdmitToOriginal returns zero if session id may have segments remuxed from now on, and otherwise the time after which its
-// client should try again. remuxLoad is that of demand.Backpressure. If canPostpone, the call can take maxRemuxPacingTime.
+// client should try again. remuxLoad is that of demand.Backpressure. If canPostpone, the call can take maxPacingTime.
 func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (retryDelay time.Duration) {
 	nameHash := maphash.String(t.seed, id.Name)
 	for pacedTime := time.Duration(0); ; pacedTime += capacity.TickInterval {
@@ -37,7 +35,7 @@ func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (ret
 			defer t.starts.mutex.Unlock()
 			if current.isAdmittedToOriginal = state == capacity.Free; current.isAdmittedToOriginal {
 				t.starts.endWaitLocked(nameHash)
-			} else if state == capacity.Full || !canPostpone || pacedTime >= maxRemuxPacingTime {
+			} else if state == capacity.Full || !canPostpone || pacedTime >= maxPacingTime {
 				retryDelay = t.starts.scheduleRetryLocked(now, nameHash)
 				t.starts.remuxLoad = remuxLoad
 				t.starts.remuxWaitEnd = max(t.starts.remuxWaitEnd, now+retryDelay+minRetryDelay)
