@@ -50,6 +50,16 @@ func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
 		restoredCount float64
 	}{
 		"restart": {change: func(_ *testing.T, n *testNode) { stopNodes(n) }},
+		"node has removed a file since the record": {change: func(t *testing.T, n *testNode) {
+			n.cluster.publishToAllNodes(8, 200_000)
+			stopNodes(n) // This closes the files.
+			n.restartAndVerify()
+			n.waitForAuditRecord()
+			pathCount := len(n.listShardFiles())
+			require.NoError(t, n.cluster.client.RetireVersion(n.cluster.ctx, newKey("a", 0).Title))
+			n.cluster.waitUntil(func() bool { return len(n.listShardFiles()) < pathCount }, "a file is removed")
+			stopNodes(n)
+		}},
 		"deleted file": {expectsScan: true, restoredCount: 1, change: func(t *testing.T, n *testNode) {
 			stopNodes(n)
 			require.NoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, store.ShardDirectoryName)))
