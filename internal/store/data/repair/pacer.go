@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// MinRepairBytesPerSecond and MinScrubBytesPerSecond are the rates of a busy store, unless the operator sets one.
+	// MinRepairBytesPerSecond and minScrubBytesPerSecond are the rates of a busy store, unless the operator sets one.
 	MinRepairBytesPerSecond = 64 << 20
-	MinScrubBytesPerSecond  = 16 << 20
+	minScrubBytesPerSecond  = 16 << 20
 	// maxSpeedup bounds the use of spare capacity, which a node sees only 0.1 s late.
 	maxSpeedup = 16
 	// A rate doubles in seven intervals with spare capacity, and halves in one without.
@@ -75,7 +75,8 @@ func (p *pacer) hasSpareCapacity() bool {
 	}
 	for _, member := range p.pool.GetMembers() {
 		state := member.GetReachableState()
-		if load := state.GetLoad(); max(load.GetStallSeconds(), load.GetQueueSeconds()) > maxSpareSeconds || state.GetHasStalledReads() {
+		load := state.GetLoad()
+		if max(load.GetStallSeconds(), load.GetQueueSeconds()) > maxSpareSeconds || state.GetHasStalledReads() {
 			return false
 		}
 	}

@@ -20,7 +20,7 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 	// A missing or damaged cursor only makes the scrub start from the first key.
 	encodedCursor, _ := os.ReadFile(cursorPath)
 	cursor, _ := segment.DecodeKey(encodedCursor)
-	pacer, lastSaveTime := newPacer(r.Writer.Pool, bytesPerSecond, MinScrubBytesPerSecond), time.Now()
+	pacer, lastSaveTime := newPacer(r.Writer.Pool, bytesPerSecond, minScrubBytesPerSecond), time.Now()
 	for entry, err := range r.Consensus.GetIndex().ScanEntries(cursor) {
 		if err != nil {
 			return err
@@ -53,6 +53,6 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 
 // ScrubMetadata reads the files of this node's Raft log and index once, at the rate of ScrubShards.
 func (r *Repairer) ScrubMetadata(ctx context.Context, bytesPerSecond int) error {
-	pacer := newPacer(r.Writer.Pool, bytesPerSecond, MinScrubBytesPerSecond)
+	pacer := newPacer(r.Writer.Pool, bytesPerSecond, minScrubBytesPerSecond)
 	return r.Consensus.Scrub(ctx, func(byteCount int) error { return pacer.waitForBytes(ctx, byteCount, pacer.maxRate) })
 }

@@ -52,7 +52,8 @@ func TestSnapshotWriterRefusesEveryFlippedBitOfATable(t *testing.T) {
 	require.True(t, source.HasCheckpoint())
 	writer, err := target.NewSnapshotWriter(1, checkpoint.Files)
 	require.NoError(t, err)
-	table := checkpoint.Files[slices.IndexFunc(checkpoint.Files, func(file index.File) bool { return path.Ext(file.Name) == ".sst" })]
+	isTable := func(file index.File) bool { return path.Ext(file.Name) == ".sst" }
+	table := checkpoint.Files[slices.IndexFunc(checkpoint.Files, isTable)]
 	for offset := range table.Size {
 		err := copyFile(t, checkpoint, writer, table, func(data []byte) { data[offset] ^= 1 << (offset % 8) })
 		require.ErrorIs(t, err, index.ErrCorruptFile, "offset %d of %d", offset, table.Size)

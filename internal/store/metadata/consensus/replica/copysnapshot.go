@@ -71,7 +71,8 @@ func (c *recovery) selectSnapshotSource() (source *pollReply, isPreferred bool) 
 	newest := c.selectSource(isUseful)
 	selectReadable := func(isSelected func(*pollReply) bool) *pollReply {
 		return c.selectSource(func(reply *pollReply) bool {
-			return isUseful(reply) && reply.hasStarted == newest.hasStarted && !c.unreadableSources.Contains(reply.from) && isSelected(reply)
+			return isUseful(reply) && reply.hasStarted == newest.hasStarted &&
+				!c.unreadableSources.Contains(reply.from) && isSelected(reply)
 		})
 	}
 	if source := selectReadable(func(reply *pollReply) bool { return reply.from == c.partialSource }); source != nil {

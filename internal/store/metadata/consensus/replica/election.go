@@ -119,7 +119,7 @@ func (v *voter) advanceElection() {
 	}
 }
 
-// measureOverdueTicks is called for each Raft message, and returns the time for which a leader has lacked the answers of a majority.
+// measureOverdueTicks is called for each Raft message. It returns the time for which a leader has heard no majority.
 // Followers count it as silence, so they replace a leader that cannot receive as soon as one that cannot send.
 func (v *voter) measureOverdueTicks() int {
 	if v.election.leader != v.ID {
@@ -141,7 +141,8 @@ func (v *voter) observeMessage(message *raftpb.Message, overdueTicks int) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if model.NodeID(message.GetFrom()) == v.election.leader {
-			v.election.contactTick, v.election.overdueTicks = max(v.election.contactTick, v.tick-overdueTicks), overdueTicks
+			v.election.contactTick = max(v.election.contactTick, v.tick-overdueTicks)
+			v.election.overdueTicks = overdueTicks
 		}
 	case raftpb.MsgVote:
 		if v.raft.BasicStatus().GetVote() == message.GetFrom() {

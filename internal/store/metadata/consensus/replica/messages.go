@@ -159,7 +159,8 @@ func (r *Replica) sendToAddress(to model.NodeID, address string, message *consen
 		return
 	}
 	message.From, message.To, message.Address = uint32(r.ID), uint32(to), r.Peers[r.ID]
-	message.ClusterId, message.Nonce, message.Incarnation, message.Generation = r.clusterID, r.nonce, r.incarnation, r.getGeneration()
+	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
+	message.Generation = r.getGeneration()
 	position := r.getHistory().GetPosition()
 	message.AppliedIndex, message.SpanId = position.AppliedIndex, position.SpanID
 	message.SyncedCommit, message.StableIndex = r.Storage.Log.GetMetadata().Commit, r.stability.index

@@ -43,8 +43,11 @@ func (n *node) getReceivedBytes() int64 {
 
 func TestScenarioInterruptedSnapshotResumes(t *testing.T) {
 	for name, interrupt := range map[string]func(sim *cluster, receiver, source *node){
-		"receiver loses power": func(sim *cluster, receiver, _ *node) { receiver.crash(); sim.schedule(11*time.Second, receiver.start) },
-		"source loses power":   func(sim *cluster, _, source *node) { source.crash(); source.start() },
+		"receiver loses power": func(sim *cluster, receiver, _ *node) {
+			receiver.crash()
+			sim.schedule(11*time.Second, receiver.start)
+		},
+		"source loses power": func(_ *cluster, _, source *node) { source.crash(); source.start() },
 		"partition": func(sim *cluster, receiver, _ *node) {
 			sim.isolateNodes(newNodeSet(receiver))
 			sim.schedule(11*time.Second, sim.healNetwork)

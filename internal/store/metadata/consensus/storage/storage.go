@@ -84,7 +84,8 @@ func (s *Storage) configureLog() database.Config { return s.configureDatabase("l
 
 func (s *Storage) openIndex() (err error) {
 	s.Index, err = index.Open(index.Config{
-		Config: s.configureDatabase("index", &s.indexDamage), CacheBytes: s.config.CacheBytes, IsDeterministic: s.config.IsDeterministic,
+		Config:     s.configureDatabase("index", &s.indexDamage),
+		CacheBytes: s.config.CacheBytes, IsDeterministic: s.config.IsDeterministic,
 	})
 	if err != nil {
 		return err
