@@ -47,6 +47,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [launcher](launcher.md) | What `playhead up` does with its data directory |
 | [load-generator](load-generator.md) | The load generator |
 | [long-preroll](long-preroll.md) | The tail on real sources: pre-roll, stragglers and bursts |
+| [node-id-reuse](node-id-reuse.md) | Using the ID of a removed node again, and zones |
 | [operator-tools](operator-tools.md) | Operator tools: warm, alerts and the caching proxy |
 | [original-codecs](original-codecs.md) | Originals of more codecs, slides and MPEG-TS, and their fallback |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |
@@ -90,6 +91,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [source-range-reads](source-range-reads.md) | Range reads of encrypted sources |
 | [source-read-ratio](source-read-ratio.md) | Source bytes read, against 97a6821 |
 | [split-encodes](split-encodes.md) | Splitting urgent segments across workers |
+| [start-audit](start-audit.md) | A start audits only what changed, and repairs use the spare capacity |
 | [stock-players](stock-players.md) | Estimating the playhead of a stock player |
 | [store](store.md) | The store: who writes the shards, and how they are found |
 | [store-copies](store-copies.md) | Whole copies or erasure coding |
@@ -101,6 +103,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [store-throughput](store-throughput.md) | Store throughput |
 | [structure-first-step](structure-first-step.md) | Package boundaries, and one protocol number |
 | [subtitles](subtitles.md) | Subtitle parsing, encodings and audio layouts |
+| [table-snapshots](table-snapshots.md) | Snapshots as table files that resume |
 | [taking-over-parts](taking-over-parts.md) | Slow parts, cost estimates, and the first seconds of a cluster |
 | [timestamps-and-colour](timestamps-and-colour.md) | Any ordinary file: timestamps and colour |
 | [title-reviews](title-reviews.md) | Which stored titles survive an upgrade |

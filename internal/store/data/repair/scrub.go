@@ -11,7 +11,11 @@ import (
 	"github.com/dimora/playhead/internal/store/data/shardlog"
 )
 
-const cursorSaveInterval = time.Minute
+const (
+	cursorSaveInterval = time.Minute
+	// skippedEntriesPerRead entries without a local shard count as one small read, which paces their scan.
+	skippedEntriesPerRead = 64
+)
 
 // ScrubShards reads each shard of this node once, at bytesPerSecond or, for 0, the spare capacity. It schedules
 // the repair of those that fail their checksums. It saves its position at
@@ -21,18 +25,21 @@ func (r *Repairer) ScrubShards(ctx context.Context, cursorPath string, bytesPerS
 	encodedCursor, _ := os.ReadFile(cursorPath)
 	cursor, _ := segment.DecodeKey(encodedCursor)
 	pacer, lastSaveTime := newPacer(r.Writer.Pool, bytesPerSecond, minScrubBytesPerSecond), time.Now()
+	skippedCount := 0
 	for entry, err := range r.Consensus.GetIndex().ScanEntries(cursor) {
 		if err != nil {
 			return err
 		}
 		record, isHolder := shardlog.FindRecord(entry, r.ID)
 		if !isHolder {
-			continue
+			if skippedCount++; skippedCount%skippedEntriesPerRead != 0 {
+				continue
+			}
 		}
 		if err := pacer.waitForBytes(ctx, record.Size, pacer.maxRate); err != nil {
 			return err
 		}
-		if !r.isIntact(record) {
+		if isHolder && !r.isIntact(record) {
 			r.ReportFailedRead(record)
 		}
 		if time.Since(lastSaveTime) >= cursorSaveInterval {
