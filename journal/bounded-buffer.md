@@ -25,6 +25,7 @@ The hard part is the takedown, because a value is now in the log's write-ahead f
 | Encrypt each title's values under a key that is a shard, and punch that | Constant time, but a first read needs the key, which must itself move, merge and survive restores. The ciphertext would remain |
 | **Compact the log through the purge, and the title's range of the index** | Chosen. It also erases digests and provenance, which used to remain |
 
+- The erasure ends only when a count of all versions of the title's keys finds no entry, and the replaced files are gone.
 - Pebble reuses write-ahead files, whose tails keep old entries. An erasure suspends that and flushes until no old file is left.
 - A `Commit` that arrives after the purge puts a value into the log again, so it advances the index through which the log is erased.
 - The marker of a pending erasure is a key of the index, deleted locally after the compaction. So it travels with the table files of a snapshot.
@@ -64,6 +65,34 @@ Each unreferenced shard was either dropped by the index or never committed.
 All files are scanned only once after the upgrade, after a change of history, or if the cursor is older than the records. One file is scanned if it has returned, has
 more blocks than were saved, or has a damaged header where a record is freed.
 
+## Results
+Five nodes and the load generator shared four cores of a busy 32-core VM. Objects have 81 bytes. Single runs, unless there are several figures.
+
+| On one ext4 disk, without a cold tier | Before | After |
+|---|---|---|
+| Commits a second, saturated, alternating | 25,700, 19,300, 17,800 | 24,300, 23,100, 17,700 |
+| Purge after a restart, 600,000 objects with shards | 15.2 s | 0.7 s; 22.7 s for the first after the upgrade |
+| Migration of those entries | | Under 1.2 s, with the recovery |
+
+I expected values to raise the commit rate. They do not: the shard writes were already batched, and each commit now also writes its title's totals.
+The two were not measured apart. A value still saves the sync before its commit, and leaves nothing to repair, scrub or free.
+
+For the next table a stand-in wrote one pack record of 333 segments for each title, without its object. Disks and the tier were directories in memory.
+1,000 viewers published 5,000 digests a second for 80 s, with `--max-unpacked-entries 100000`, three purges and one killed node.
+
+| | 0.3 million titles, 0.1 billion segments | 3 million, 1 billion |
+|---|---|---|
+| Index of one node, before and after | 59, 71 MB | 579, 594 MB |
+| Unpacked entries, five samples | 84,000 to 100,000 | 65,000 to 100,000 |
+| Highest sampled memory of a node | 272 MB | 309 MB |
+| Publish p99: first 20 s; whole run | 33 ms; 183 ms | 55 ms; 462 ms |
+| Purge: idle; under load; with a node restarting | 0.5; 2.5, 1.5; 2.7 s | 1.1; 4.1, 5.3; 6.3 s |
+
+A purge takes 1 to 2 s of CPU time on each node, to rewrite about 128 MB of tables. The smaller index has fewer levels, and is itself only half
+of that. Here five such compactions shared less than two idle cores. These purges predate the check that skips a title without entries in the tables.
+
+At 3 million titles, moves alone took 1.44 million digests in 19 s, and 1.5 GB of 750 KB segments in 3.3 s. Both saturated the four cores, beside a scrub.
+
 ## Planted bugs
 | Bug | Reported by |
 |---|---|
@@ -80,3 +109,10 @@ more blocks than were saved, or has a damaged header where a record is freed.
 - A purge after a restart took 10 s, because the log was kept for that long after the last poll of a node that had already recovered.
 - I expected smaller table files to make the erasure much cheaper. With 1.5 million titles, four erasures rewrote 76 to 140 MB by default, 59 to 152 MB with
   files of 2 MB, and 33 to 130 MB with 1 MB, where a commit cost 27 µs instead of 20. The default stays.
+- The scan of the entries sought past each packed title, at 19 µs. The first audit of 3 million titles took 75 s, and a purge 11 s, probably because the scrub was scanning too.
+  Stepping over the few pack records brought these to under 10 s and 2.2 s.
+
+## Left open
+- A purge of a directory reads a record for each title and lists the whole tier. That follows the titles, not the segments.
+- An erasure's cost could be constant with a key for each title, as in the second option above.
+- A digest in a pack costs its first reader one or two requests to the tier. Each node caches 128 MiB of tables, and nothing moves back.

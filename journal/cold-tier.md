@@ -77,7 +77,7 @@ The last two rows come from `go test ./internal/store -run MeasureMove -measure-
 and waits for its slowest pack. System calls take 44% of the CPU time, and SHA-256 6%.
 
 ## Left open
-- Moves were not measured on separate machines, nor with a large index, which each plan scans.
+- Moves were not measured on separate machines. [bounded-buffer.md](bounded-buffer.md) replaces the scans and the rounds of reclamation.
 - Nothing moves back, so each gateway cache miss of a title that becomes popular again costs a request to the tier.
 - No scrub reads the tier.
 - A response waits for its grant in memory, bounded only by the gateways' read limits. Holding a permit until then would let a paused gateway take all of them.
