@@ -1,6 +1,15 @@
 # Example Prometheus alert rules. They expect one scrape job for each role: playhead-gateway,
 # playhead-scheduler, playhead-worker and playhead-store. docs/operations.md has the responses.
 groups:
+  - name: playhead-scaling
+    rules:
+      # Must load counts only the capacity that remuxes leave. The minimum hides the restated demand after a scheduler's start.
+      - record: playhead:worker_load
+        expr: >-
+          avg(playhead_worker_remux_share)
+          + (1 - avg(playhead_worker_remux_share)) * min_over_time(sum(playhead_scheduler_must_load)[30s:5s])
+        labels: {namespace: playhead}
+
   - name: playhead-promises
     rules:
       - alert: StoreNodeUnhealthy

@@ -166,6 +166,11 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 			created.update(func(time.Duration) { count = float64(created.manager.CountBusySlots()) })
 			return count
 		})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "playhead_worker_remux_share", Help: "Slot share of remuxes and scans."},
+		func() (share float64) {
+			created.update(func(time.Duration) { share = created.remuxShare })
+			return share
+		})
 	return created
 }
 
