@@ -99,7 +99,7 @@ func encodeClaim(encoded claim.Claim) *Claim {
 		SlackUs: encoded.Slack.Microseconds(), CostUs: encoded.Cost.Microseconds(), IsBlocking: encoded.IsBlocking,
 		OtherParts: encodeLocations(encoded.OtherParts), AgeUs: encoded.Age.Microseconds(), IsInputBound: encoded.IsInputBound,
 		AudioTrack: uint32(encoded.AudioTrack), AudioStart: encoded.AudioSegments.Start, AudioEnd: encoded.AudioSegments.End,
-		NeedsCompleteProbe: encoded.NeedsCompleteProbe, ScanStart: encoded.ScanStart,
+		NeedsCompleteProbe: encoded.NeedsCompleteProbe, ScanStart: encoded.ScanStart, IsExclusive: encoded.IsExclusive,
 	}
 	for _, next := range encoded.NextParts {
 		message.NextPartEnds = append(message.NextPartEnds, uint32(next.End))
@@ -129,7 +129,7 @@ func (x *Claim) decode() (claim.Claim, error) {
 		Slack: DecodeDuration(x.GetSlackUs()), Cost: DecodeDuration(x.GetCostUs()), OtherParts: decodeLocations(x.GetOtherParts()),
 		Age: DecodeDuration(x.GetAgeUs()), IsInputBound: x.GetIsInputBound(), NeedsCompleteProbe: x.GetNeedsCompleteProbe(),
 		AudioTrack: segment.Track(x.GetAudioTrack()), AudioSegments: segment.Range{Start: x.GetAudioStart(), End: x.GetAudioEnd()},
-		ScanStart: x.GetScanStart(),
+		ScanStart: x.GetScanStart(), IsExclusive: x.GetIsExclusive(),
 	}
 	switch segments := decoded.Segments; {
 	case segments.IsEmpty() || segments.Len() > claim.MaxSegmentCount || x.GetTier() >= demand.TierCount:

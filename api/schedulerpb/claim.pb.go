@@ -45,6 +45,7 @@ type Claim struct {
 	NextPartEnds       []uint32        `protobuf:"varint,19,rep,packed,name=next_part_ends,json=nextPartEnds,proto3" json:"next_part_ends,omitempty"`
 	NeedsCompleteProbe bool            `protobuf:"varint,20,opt,name=needs_complete_probe,json=needsCompleteProbe,proto3" json:"needs_complete_probe,omitempty"`
 	ScanStart          uint32          `protobuf:"varint,21,opt,name=scan_start,json=scanStart,proto3" json:"scan_start,omitempty"`
+	IsExclusive        bool            `protobuf:"varint,22,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -224,6 +225,13 @@ func (x *Claim) GetScanStart() uint32 {
 		return x.ScanStart
 	}
 	return 0
+}
+
+func (x *Claim) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
 }
 
 type ScanDemand struct {
@@ -1009,7 +1017,7 @@ var File_schedulerpb_claim_proto protoreflect.FileDescriptor
 
 const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\n" +
-	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xb3\x05\n" +
+	"\x17schedulerpb/claim.proto\x12\x15playhead.scheduler.v1\x1a\x18schedulerpb/demand.proto\"\xd6\x05\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
@@ -1038,7 +1046,8 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x0enext_part_ends\x18\x13 \x03(\rR\fnextPartEnds\x120\n" +
 	"\x14needs_complete_probe\x18\x14 \x01(\bR\x12needsCompleteProbe\x12\x1d\n" +
 	"\n" +
-	"scan_start\x18\x15 \x01(\rR\tscanStart\"\xd0\x01\n" +
+	"scan_start\x18\x15 \x01(\rR\tscanStart\x12!\n" +
+	"\fis_exclusive\x18\x16 \x01(\bR\visExclusive\"\xd0\x01\n" +
 	"\n" +
 	"ScanDemand\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +

@@ -47,6 +47,8 @@ type Claim struct {
 	NextParts []segment.Part
 	// IsBlocking means that a playhead is stopped at the first segment.
 	IsBlocking bool
+	// IsExclusive gives the claim all cores of its worker while it is out of slack. Cost and Continuations allow for that.
+	IsExclusive bool
 	// IsInputBound means that the claim mostly waits for its source, so it runs without a slot.
 	IsInputBound bool
 	// NeedsCompleteProbe fails a probe that lacks a chunk with problem.IncompleteProbe, because another worker may read that.

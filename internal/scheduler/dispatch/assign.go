@@ -35,15 +35,15 @@ func (q *workQueue) pushClaims() {
 
 // pushCursor gives target the work at head, and reports whether target has a slot for it.
 func (q *workQueue) pushCursor(target *worker, head *cursor, slack time.Duration) bool {
-	hasLongPreroll := slack < 0 && q.planner.hasLongPreroll(head)
-	if hasLongPreroll {
-		target = cmp.Or(q.pool.findFastestWorker(nil, head.track.isUntried(head.index) && q.planner.isCostly(head)), target)
+	var prerollTarget *worker
+	if slack < 0 {
+		prerollTarget = q.planner.findPrerollTarget(head)
 	}
-	target = q.pool.selectCursorTarget(target, head)
+	target = q.pool.selectCursorTarget(cmp.Or(prerollTarget, target), head)
 	planned := q.planner.planClaim(target, head, q.computeClaimSlack(head, slack))
 	// In a large pool a slot is soon free, which is better than making the victim late.
 	isPremature := target.slots.GetMaxSlack() < planned.Cost && q.now-head.entersAt < min(q.tuning.PreemptionDelay, planned.Cost/2)
-	if isPremature && !hasLongPreroll && !planned.IsInputBound || q.leases.pushClaim(target, head, planned) == nil {
+	if isPremature && prerollTarget == nil && !planned.IsInputBound || q.leases.pushClaim(target, head, planned) == nil {
 		return false
 	}
 	q.startViewer(head, slack)

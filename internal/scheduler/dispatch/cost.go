@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dimora/playhead/internal/average"
@@ -14,9 +15,9 @@ const (
 	// The spans of the moving averages, in samples.
 	profileSpan = 256
 	titleSpan   = 8
-	workerSpan  = 32
-	// The weights, in samples, of the assumptions that a title and a worker are average.
-	titlePriorWeight, workerPriorWeight = 0.5, 2
+	workerSpan  = 64
+	// The weights, in samples, of the assumptions that a title, a worker and a rendition are average.
+	titlePriorWeight, workerPriorWeight, renditionPriorWeight = 0.8, 7, 8
 	// initialVideoCost is that of a slow core. Splitting too much costs an idle cluster less than splitting too little.
 	initialVideoCost = 1300 * time.Millisecond
 	// inputBoundSlowdown is the share by which the reads of an input-bound job lengthen an encode on the same core.
@@ -136,6 +137,9 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 		m.continuedReadTimes[findProfile(held.Track)].AddSample(float64(readTime), profileSpan)
 	}
 	sample, average := float64(max(cost, time.Microsecond))/held.work, &m.costs[findProfile(held.Track)]
+	if held.Track.Kind() == segment.KindVideo && average.SampleCount == 0 {
+		average.SampleCount = min(renditionPriorWeight, m.costs[segment.KindVideo].SampleCount)
+	}
 	average.AddSample(sample, profileSpan)
 	m.remuxShare.AddSample(held.holder.remuxShare, profileSpan)
 	if held.Track.Kind() == segment.KindVideo {
@@ -148,8 +152,9 @@ func (m *costModel) recordCost(held *lease, cost, readTime time.Duration) {
 	}
 	titleFactor, workerFactor := held.track.title.getCostFactor(held.Track), held.holder.costFactor.EstimateFactor(workerPriorWeight)
 	// After the first step of a claim, the title's factor includes this worker's deviation.
-	if held.Track.Kind() == segment.KindVideo && held.nextIndex == held.Segments.Start {
-		workerSample := sample / average.Mean / titleFactor.EstimateFactor(titlePriorWeight)
+	held.titleFactor = cmp.Or(held.titleFactor, titleFactor.EstimateFactor(titlePriorWeight))
+	if held.Track.Kind() == segment.KindVideo {
+		workerSample := sample / average.Mean / held.titleFactor
 		m.workerSamples.AddSample(workerSample, profileSpan)
 		held.holder.costFactor.AddSample(workerSample/m.workerSamples.Mean, workerSpan)
 	}

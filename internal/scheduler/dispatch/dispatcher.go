@@ -112,7 +112,7 @@ func New(config Config, effects Effects) *Dispatcher {
 	d.sessions = &sessionTable{environment: shared, byID: map[demand.ID]*session{}, requesters: map[uint64]*requesterSet{}}
 	d.titles = &titleTable{environment: shared, byVersion: map[segment.TitleVersion]*title{}}
 	d.pool = &workerPool{environment: shared, workers: map[WorkerID]*worker{}}
-	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: tuned.MinWaitTarget, spareRatio: 1}
+	d.planner = &claimPlanner{environment: shared, pool: d.pool, waitTarget: tuned.MinWaitTarget, waitWeight: tuned.IdleWaitWeight}
 	d.planner.queueSlack.Mean = float64(-tuned.UsualLag)
 	d.leases = &leaseTable{environment: shared, titles: d.titles, pool: d.pool, planner: d.planner,
 		nextClaimID: config.FirstClaimID}
@@ -237,7 +237,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.now, d.hasScanChanges = now, true
 	d.leases.checkWorkers()
 	d.pool.expireQuarantines()
-	d.planner.updateWaitTarget(d.queue.measureSlack())
+	d.planner.updateWaitWeight(d.queue.measureSlack())
 	d.queue.accrueBackgroundBudgets()
 	d.sessions.expireSessions()
 	d.detectSilentViewers()

@@ -21,6 +21,13 @@ func (t *leaseTable) expireLeases(silent *worker) {
 	}
 }
 
+// markInterrupted marks the first missing segment of a lease whose holder is lost.
+func (l *lease) markInterrupted() {
+	if pending := l.track.pending[l.track.ready.FindMissing(l.Segments.Start)]; pending != nil {
+		pending.isInterrupted = true
+	}
+}
+
 func (t *leaseTable) isUrgent(held *lease) bool {
 	return held.hasUrgentPublish || held.dueAt-held.Cost-t.now < t.tuning.UrgentSlack
 }

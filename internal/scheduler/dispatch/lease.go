@@ -47,6 +47,8 @@ type lease struct {
 	hasUrgentPublish bool
 	// costRatio is the time that the encoded parts took, over the estimate for the first.
 	costRatio float64
+	// titleFactor is the title's cost factor before the claim's first sample, or zero.
+	titleFactor float64
 	// partOffset is the number of parts that the holder has encoded before Part.
 	partOffset int
 }
@@ -60,8 +62,8 @@ func (t *leaseTable) estimateRemainingCost(held *lease, index uint32) time.Durat
 	for next := held.nextIndex + 1; next <= index; next++ {
 		work += computeWork(held.owner, held.Track, step{index: next, isContinuation: true})
 	}
-	return max(t.costs.estimateStepCost(held, held.holder)-elapsed, elapsed/8) +
-		t.costs.scaleWork(work, held.track, held.holder)
+	return max(held.holder.applyThreads(&held.Claim, t.costs.estimateStepCost(held, held.holder))-elapsed, elapsed/8) +
+		held.holder.applyThreads(&held.Claim, t.costs.scaleWork(work, held.track, held.holder))
 }
 
 func deleteLease(leases []*lease, deleted *lease) []*lease {
@@ -203,9 +205,6 @@ func (t *leaseTable) applyOutcome(sender *worker, outcome claim.Outcome) {
 // advanceLease applies an Encoded outcome.
 func (t *leaseTable) advanceLease(held *lease, outcome claim.Outcome) {
 	if held.partOffset == 0 && t.selectCostSample(held, outcome) {
-		if !held.track.hasCostSample() {
-			t.titles.scheduleRescan(held.track.title, t.now)
-		}
 		t.costs.recordCost(held, outcome.BusyTime, outcome.ReadTime)
 	}
 	if !held.Part.IsWhole() {
@@ -281,7 +280,8 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 		return t.planner.isWorthRestart(needed, remaining)
 	}
 	// In a burst, a look-ahead claim that has not been promoted is suspended, with unknown progress.
-	if held.Tier != demand.Must && held.dueAt > t.now && t.planner.computeBurstExcess(&needed, held.Cost) > 0 {
+	if held.Tier != demand.Must && held.dueAt > t.now && t.planner.isBurst() && needed.entersAt < t.now &&
+		held.Cost > t.planner.buildPenalty(&needed).timelyCost {
 		return t.planner.planPartition(&needed, nil, 1).count > 1
 	}
 	// A must claim could have been split. If two viewers' plans differed, it would be cancelled and repeated without end.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -12,8 +11,8 @@ const (
 	// minPartUnits bounds the keyframes of a joined segment.
 	minPartUnits = 6
 	maxPartCount = segment.PartUnits / minPartUnits
-	// partCostStep lowers the bound on the time of a part once the shortest parts exceed it.
-	partCostStep = 0.96
+	// minSplitGain is a share of the cost of a segment that the start of a further part always exceeds.
+	minSplitGain = 0.02
 )
 
 func (p *claimPlanner) canSplit(first *cursor) bool {
@@ -24,19 +23,24 @@ func (p *claimPlanner) canSplit(first *cursor) bool {
 		!isThrottled && !owner.isLateNewcomer() && !owner.session.isBulk() && owner.findTier(first.index) != demand.Background
 }
 
-// computeMaxPartCount lets all segments of a must window find workers, with priority for the first.
+// computeMaxPartCount divides the workers evenly among the missing segments of a must window. Earlier ones get the remainder.
 func (p *claimPlanner) computeMaxPartCount(first *cursor) int {
-	if first.track.id.IsCopied() {
-		return len(p.pool.targets) // The rest of the window is usually copied.
-	}
-	count := len(p.pool.targets) / 4
-	if first.isBlocking() {
-		count = len(p.pool.targets) / 2
-	}
+	const lookAheadDivisor = 4
+	workerCount := len(p.pool.targets)
 	if p.isInterrupted(first) {
-		return max(count, min(len(p.pool.targets), p.slotCount, p.tuning.MaxInterruptedPartCount))
+		return min(workerCount, p.slotCount)
+	} else if first.viewer.findTier(first.index) != demand.Must {
+		return workerCount / lookAheadDivisor
 	}
-	return count
+	otherCount, laterCount := 0, 0
+	for demanded, index := range first.viewer.iterateMustSegments(first.viewer.Windows) {
+		if demanded == first.track && index != first.index && !demanded.ready.Contains(index) {
+			if otherCount++; index > first.index {
+				laterCount++
+			}
+		}
+	}
+	return min((workerCount+laterCount)/(otherCount+1), workerCount/2)
 }
 
 // findUnclaimedUnits returns the last unclaimed range of the cursor's segment if that is split, and otherwise all units.
@@ -54,6 +58,12 @@ type partition struct {
 	count int
 	// longestCost and totalCost are the maximum and the sum of the parts' encode times.
 	longestCost, totalCost time.Duration
+	// weightedCost is totalCost plus the wait penalty of each part, in nanoseconds.
+	weightedCost float64
+}
+
+func (p partition) appendPart(added segment.Part, cost time.Duration, penalty float64) partition {
+	return partition{added, p.count + 1, max(p.longestCost, cost), p.totalCost + cost, p.weightedCost + float64(cost) + penalty}
 }
 
 // partCosts gives the time that one worker needs for any part of one segment.
@@ -67,92 +77,71 @@ func (c *partCosts) getCost(start, end uint8) time.Duration {
 	return c.startCosts[start] + time.Duration(end-start)*c.unitCost
 }
 
-// divideUnits returns the fewest parts of units that each take at most maxCost, or are as short as is allowed.
-// It cuts from the end, so a part that follows a keyframe of the source extends back to it.
-func (c *partCosts) divideUnits(units segment.Part, maxCost time.Duration) (divided partition) {
-	for end := units.End; end > units.Start; {
-		start := units.Start
-		if end-start >= 2*minPartUnits && c.getCost(start, end) > maxCost {
-			for start = end - minPartUnits; start > units.Start+minPartUnits && c.getCost(start-1, end) <= maxCost; {
-				start--
+// divideUnits returns the partition of units with the lowest weightedCost, if each part also costs surcharge nanoseconds.
+// Any part can be the slowest, so their penalties add up, and the best division of a prefix does not depend on the rest.
+func (c *partCosts) divideUnits(units segment.Part, penalty waitPenalty, surcharge float64) partition {
+	// best[end] divides the units before end.
+	var best [segment.PartUnits + 1]partition
+	for start := units.Start; start+minPartUnits <= units.End; start = max(start+1, units.Start+minPartUnits) {
+		for end := start + minPartUnits; end <= units.End; end++ {
+			cost := c.getCost(start, end)
+			candidate := best[start].appendPart(segment.Part{Start: start, End: end}, cost, penalty.compute(cost)+surcharge)
+			if best[end].count == 0 || candidate.weightedCost < best[end].weightedCost {
+				best[end] = candidate
 			}
 		}
-		if divided.count++; divided.count == 1 {
-			divided.last = segment.Part{Start: start, End: end}
-		}
-		cost := c.getCost(start, end)
-		divided.longestCost, divided.totalCost, end = max(divided.longestCost, cost), divided.totalCost+cost, start
 	}
-	return divided
+	best[units.End].weightedCost -= surcharge * float64(best[units.End].count)
+	return best[units.End]
 }
 
-// planPartition returns the division of the cursor's unclaimed units with the lowest sum of CPU time and
-// wait penalty, on workers like holder. The alternative of a single claim has threadCount threads.
-func (p *claimPlanner) planPartition(first *cursor, holder *worker, threadCount int) partition {
+// balanceLastPart moves the last cut within one GOP to the mean cost. divideUnits prefers an early cut, which saves pre-roll
+// and shortens the part that no other can take over. On machines without stragglers that only lengthens the wait.
+func (c *partCosts) balanceLastPart(divided *partition, units segment.Part) {
+	last, meanCost := &divided.last, divided.totalCost/time.Duration(divided.count)
+	for last.End-last.Start > minPartUnits && c.startCosts[last.Start] > c.startCosts[units.Start] &&
+		c.getCost(last.Start+1, last.End) >= meanCost {
+		last.Start++
+	}
+}
+
+// planPartition returns the best division of the cursor's unclaimed units, on workers like holder.
+// Threads make the alternative of a single claim speedup times as fast.
+func (p *claimPlanner) planPartition(first *cursor, holder *worker, speedup float64) partition {
 	units, isSplit := first.findUnclaimedUnits()
-	maxCount, minCost := p.computeMaxPartCount(first), time.Duration(0)
-	if pending := first.track.pending[first.index]; isSplit {
-		maxCount, minCost = maxCount-len(pending.leases), pending.split.endsAt-p.now
+	penalty := p.buildPenalty(first)
+	cost := p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: units}, holder)
+	wait := time.Duration(float64(cost) / speedup)
+	single := partition{units, 1, wait, cost, float64(cost) + penalty.compute(wait)}
+	if penalty.compute(wait) < minSplitGain*float64(cost) || !p.canSplit(first) {
+		return single
 	}
-	margin := failpoint.ChooseValue(failpoint.EagerSplits, p.costs.computeInitialMargin(first.track), 100)
-	// A straggler also loses a share of the time before the wait starts.
-	timeLeft := p.computeTimeLeft(first) - time.Duration((1-1/p.tuning.MaxStragglerRatio)*float64(max(first.entersAt-p.now, 0)))
-	if first.isHedge {
-		timeLeft = p.tuning.MinWaitTarget - p.waitTarget
+	maxCount, costs := p.computeMaxPartCount(first), p.costs.estimatePartCosts(first, holder)
+	if isSplit {
+		maxCount -= len(first.track.pending[first.index].leases)
 	}
-	computePenalty := func(cost time.Duration) float64 {
-		return p.computeWaitPenalty(first, time.Duration(margin*float64(max(cost, minCost)))-timeLeft) +
-			float64(p.computeBurstExcess(first, cost)) + p.computeInterruptionPenalty(first, cost) +
-			float64(p.computeOverrunLateness(first, time.Duration(margin*float64(cost))))
-	}
-	best := partition{last: units, count: 1}
-	best.totalCost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: units}, holder)
-	best.longestCost = best.totalCost / time.Duration(threadCount)
-	if computePenalty(best.longestCost) == 0 || !p.canSplit(first) {
-		return best
-	}
-	costs, lowest := p.costs.estimatePartCosts(first, holder), float64(best.totalCost)+computePenalty(best.longestCost)
-	for maxCost := best.longestCost; maxCost > minPartUnits*costs.unitCost; {
-		candidate := costs.divideUnits(units, maxCost-1)
-		if candidate.longestCost < maxCost {
-			maxCost = candidate.longestCost
-		} else {
-			maxCost = time.Duration(partCostStep * float64(maxCost))
-		}
-		if candidate.count > maxCount || candidate.count > best.count && float64(candidate.totalCost) > lowest {
+	for surcharge := 0.0; maxCount > 1; surcharge = 2*surcharge + float64(cost)/4 {
+		if divided := costs.divideUnits(units, penalty, surcharge); divided.count <= 1 || divided.weightedCost >= single.weightedCost {
 			break
-		}
-		// More even parts win even within the wait target.
-		sum := float64(candidate.totalCost) + computePenalty(candidate.longestCost)
-		isMoreEven := candidate.count == best.count && candidate.longestCost+candidate.totalCost < best.longestCost+best.totalCost
-		if sum < lowest || isMoreEven {
-			best, lowest = candidate, sum
+		} else if divided.count <= maxCount {
+			if p.costs.estimateStragglerDelay(cost) < cost/10 {
+				costs.balanceLastPart(&divided, units)
+			}
+			return divided
 		}
 	}
-	return best
-}
-
-// computeOverrunLateness returns the lateness of the cursor's segment if a claim takes twice cost, as one in a hundred does.
-// Only cost above that of a usual segment counts, because the parts of all segments would overload a lagging cluster.
-func (p *claimPlanner) computeOverrunLateness(first *cursor, cost time.Duration) time.Duration {
-	const usualWork = 1.3
-	if p.ledger.IsOverloaded() || p.ledger.IsNearCapacity() || p.isInitialBurst() {
-		return 0
-	}
-	lateness := 2*cost - max(first.entersAt-p.now, 0) - demand.MustDeadline
-	return max(min(lateness, 2*(cost-time.Duration(usualWork*p.costs.getUnitCost()))), 0)
+	return single
 }
 
 // choosePart returns what holder should encode of the cursor's segment: a part, or the whole.
 // The unclaimed units are divided anew for each holder, so a faster one gets a longer part.
 func (p *claimPlanner) choosePart(first *cursor, holder *worker) segment.Part {
 	_, isSplit := first.findUnclaimedUnits()
-	// Threads are as fast as parts, and need no extra keyframes.
-	threadCount := 1
-	if !isSplit && (first.isBlocking() || holder.CoreCount > 1 && p.isCostly(first)) {
-		threadCount = holder.countThreads()
+	speedup := 1.0
+	if !isSplit && first.isBlocking() {
+		speedup = computeSpeedup(holder.countThreads())
 	}
-	if planned := p.planPartition(first, holder, threadCount); isSplit || planned.count > 1 {
+	if planned := p.planPartition(first, holder, speedup); isSplit || planned.count > 1 {
 		return planned.last
 	}
 	return segment.Part{}

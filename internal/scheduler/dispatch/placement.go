@@ -10,28 +10,28 @@ import (
 // inputBoundChoiceCount is the number of workers among which an input-bound claim is placed.
 const inputBoundChoiceCount = 8
 
-// hasLongPreroll reports whether only a faster worker can shorten the wait for the next part of the cursor's segment.
-func (p *claimPlanner) hasLongPreroll(head *cursor) bool {
+// findPrerollTarget returns the worker for the next claim of head if only threads or a faster core shorten its wait, or nil.
+func (p *claimPlanner) findPrerollTarget(head *cursor) *worker {
 	if head.track.id.Kind() != segment.KindVideo || head.viewer.session.isBulk() {
-		return false
+		return nil
+	} else if largest := p.pool.findLargestWorker(); largest != nil && p.isWorthAllCores(head, largest) {
+		return largest
 	}
 	shortest, _ := head.findUnclaimedUnits()
 	shortest.Start = max(shortest.End, minPartUnits) - minPartUnits
 	cost := p.costs.estimateCost(head.viewer, head.track, step{index: head.index, part: shortest}, nil)
-	return cost-p.computeTimeLeft(head) > p.tuning.LongPrerollWait
+	if cost-p.computeTimeLeft(head) <= p.tuning.LongPrerollWait {
+		return nil
+	}
+	return p.pool.findFastestWorker(nil)
 }
 
-// findFastestWorker returns the worker other than excluded that decodes fastest among those whose work has slack, or nil.
-func (p *workerPool) findFastestWorker(excluded *worker, usesThreads bool) (best *worker) {
-	var lowest float64
+// findFastestWorker returns the unreserved worker other than excluded that decodes fastest among those whose work has slack, or nil.
+func (p *workerPool) findFastestWorker(excluded *worker) (best *worker) {
 	for _, node := range p.targets {
-		candidate := node.Value
-		factor := candidate.getCostFactor()
-		if usesThreads {
-			factor /= float64(candidate.countThreads())
-		}
-		if (best == nil || factor < lowest) && candidate != excluded && candidate.slots.GetMaxSlack() >= 0 {
-			best, lowest = candidate, factor
+		if candidate := node.Value; candidate != excluded && candidate.slots.GetMaxSlack() >= 0 && !p.isReserved(candidate) &&
+			(best == nil || candidate.getCostFactor() < best.getCostFactor()) {
+			best = candidate
 		}
 	}
 	return best

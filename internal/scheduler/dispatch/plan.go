@@ -15,8 +15,8 @@ type claimPlanner struct {
 	pool *workerPool
 	// waitTarget is the time after its entry into a must window by which a segment should be encoded.
 	waitTarget time.Duration
-	// spareRatio is the price of CPU time in an idle cluster over the current one.
-	spareRatio float64
+	// waitWeight is the usual waitPenalty.weight.
+	waitWeight float64
 	// queueSlack is the moving average of the slack of the most urgent queued work, up to UsualLag.
 	queueSlack average.Moving
 	// burstEndsAt is the deadline of the last must work that arrived during a backlog.
@@ -35,10 +35,15 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		return planned
 	}
 	planned.IsInputBound = p.isInputBound(first.track) && holder.takesInputBoundClaim()
-	planned.Part = p.choosePart(first, holder)
+	if planned.IsExclusive = p.isWorthAllCores(first, holder); planned.IsExclusive {
+		planned.IsBlocking = false // The rest of a blocking run would repeat the pre-roll.
+	} else {
+		planned.Part = p.choosePart(first, holder)
+	}
 	planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
+	planned.Cost = holder.applyThreads(&planned, planned.Cost)
 	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
-		planned.Continuations = p.planContinuations(first, holder, slack, planned.Cost)
+		planned.Continuations = p.planContinuations(first, holder, &planned)
 	}
 	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
 	addCopiedAudio(&planned, first.viewer)

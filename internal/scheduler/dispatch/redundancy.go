@@ -31,15 +31,10 @@ func (m *costModel) estimateStragglerDelay(cost time.Duration) time.Duration {
 	return time.Duration(min(m.stragglerRatio.EstimateFactor(stragglerPriorWeight)-1, maxStragglerExcess) * float64(cost))
 }
 
-// computeDelayPenalty returns the penalty for the delay of the cursor's segment, whose parts take cost.
-func (p *claimPlanner) computeDelayPenalty(first *cursor, cost, delay time.Duration) float64 {
-	wait := cost - p.computeTimeLeft(first)
-	return p.computeWaitPenalty(first, wait+delay) - p.computeWaitPenalty(first, wait)
-}
-
 // planNextParts returns the claimed parts after planned that holder could finish before a straggler does.
 func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned claim.Claim) (parts []segment.Part) {
 	leases, unitCost := first.track.pending[first.index].leases, p.costs.estimatePartCosts(first, holder).unitCost
+	penalty := p.buildPenalty(first)
 	for end := planned.Part.End; ; {
 		offset := slices.IndexFunc(leases, func(held *lease) bool { return held.Part.Start == end })
 		if offset < 0 {
@@ -47,8 +42,8 @@ func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned clai
 		}
 		next := leases[offset]
 		addedCost := time.Duration(next.Part.End-planned.Part.End) * unitCost
-		savedTime := time.Duration(p.tuning.MaxStragglerRatio*float64(next.Cost)) - planned.Cost - addedCost
-		if p.computeDelayPenalty(first, planned.Cost+addedCost, savedTime) <= float64(addedCost) {
+		stragglerCost := time.Duration(p.tuning.MaxStragglerRatio * float64(next.Cost))
+		if penalty.compute(stragglerCost)-penalty.compute(planned.Cost+addedCost) <= float64(addedCost) {
 			return parts
 		}
 		parts, end = append(parts, next.Part), next.Part.End
@@ -58,11 +53,11 @@ func (p *claimPlanner) planNextParts(holder *worker, first *cursor, planned clai
 // duplicatePart pushes the first part, which no other can take over, to a second worker too, if a straggler would cost more.
 // A hedge would come too late for a long pre-roll. On machines with a steady speed, no part is duplicated.
 func (t *leaseTable) duplicatePart(holder *worker, first *cursor, planned claim.Claim) {
-	delay := t.costs.estimateStragglerDelay(planned.Cost)
-	if planned.Part.Start > 0 || t.planner.computeDelayPenalty(first, planned.Cost, delay) <= float64(planned.Cost) {
+	penalty, stragglerCost := t.planner.buildPenalty(first), planned.Cost+t.costs.estimateStragglerDelay(planned.Cost)
+	if planned.Part.Start > 0 || penalty.compute(stragglerCost)-penalty.compute(planned.Cost) <= float64(planned.Cost) {
 		return
 	}
-	if target := t.pool.findFastestWorker(holder, false); target != nil {
+	if target := t.pool.findFastestWorker(holder); target != nil {
 		planned.Cost = t.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, target)
 		if claim.CanPreempt(planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
 			first.track.pending[first.index].split.hasDuplicates = true

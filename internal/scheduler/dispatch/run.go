@@ -34,11 +34,11 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 	return true
 }
 
-// planContinuations returns the further segments of a run that starts at the segment of first, which takes firstCost.
+// planContinuations returns the further segments of a run that starts with planned, at the segment of first.
 // The run grows with its slack and ends at a keyframe, but holds only segments that it will finish in time.
-func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, firstCost time.Duration) []claim.Continuation {
+func (p *claimPlanner) planContinuations(first *cursor, holder *worker, planned *claim.Claim) []claim.Continuation {
 	var continuations []claim.Continuation
-	minLength, alignedCount := min(int(max(slack, 0)/p.tuning.SlackPerSegment), p.tuning.AmortizedRunLength), -1
+	minLength, alignedCount := min(int(max(planned.Slack, 0)/p.tuning.SlackPerSegment), p.tuning.AmortizedRunLength), -1
 	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.
 	if first.track.id.Kind() != segment.KindVideo || first.viewer.hasPreroll(first.index) || p.ledger.IsSchedulerSaturated() {
 		minLength = p.tuning.AmortizedRunLength
@@ -46,7 +46,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 		p.ledger.HasLastingPeak() && !first.isPaced() {
 		minLength = max(minLength, p.tuning.MinLookAheadRunLength)
 	}
-	entersAt, endsAt, backpressure := first.entersAt, p.now+firstCost, p.storeBackpressure
+	entersAt, endsAt, backpressure := first.entersAt, p.now+planned.Cost, p.storeBackpressure
 	for index := first.index + 1; ; index++ {
 		if first.viewer.isRunBoundary(first.track.id, index) {
 			if alignedCount = len(continuations); alignedCount+1 >= minLength {
@@ -64,7 +64,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 			break
 		}
 		next := claim.Continuation{
-			Cost:     p.costs.estimateContinuation(first.viewer, first.track, index, holder),
+			Cost:     holder.applyThreads(planned, p.costs.estimateContinuation(first.viewer, first.track, index, holder)),
 			Interval: max(first.computeEntry(index)-entersAt, 0),
 		}
 		entersAt, endsAt = entersAt+next.Interval, endsAt+next.Cost
@@ -73,7 +73,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, slack, f
 		}
 		// The slack of a run that is slower than playback already allows for its last segment, and must not fall again.
 		// A background run regains the slack that it has lost to preemptions. Either would become unpreemptible.
-		if next.Interval = max(next.Interval, next.Cost); slack == p.tuning.ShareClaimSlack {
+		if next.Interval = max(next.Interval, next.Cost); planned.Slack == p.tuning.ShareClaimSlack {
 			next.Interval = max(next.Interval, next.Cost+p.tuning.UrgentSlack)
 		}
 		continuations = append(continuations, next)
@@ -94,8 +94,9 @@ func (p *claimPlanner) isWorthRestart(needed cursor, remaining time.Duration) bo
 	// A new claim lags as much as the queue.
 	newWait := max(planned.longestCost-timeLeft, -p.getQueueSlack())
 	overhead := planned.totalCost - p.costs.estimateContinuation(needed.viewer, needed.track, needed.index, nil)
+	penalty := waitPenalty{weight: p.buildPenalty(&needed).weight, costMargin: 1}
 	return isLate && newWait < min(wait, demand.MustDeadline-p.tuning.OverdueMargin) ||
-		p.computeWaitPenalty(&needed, wait)-p.computeWaitPenalty(&needed, newWait) > float64(overhead)
+		penalty.compute(wait)-penalty.compute(newWait) > float64(overhead)
 }
 
 // computeRunLead returns the time by which a run from index to the next keyframe

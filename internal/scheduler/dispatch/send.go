@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"slices"
+
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -13,6 +15,10 @@ func (t *leaseTable) pushClaim(target *worker, first *cursor, planned claim.Clai
 	pushed := t.sendClaim(target, first, planned)
 	if pushed.isEncoding() && !planned.IsInputBound {
 		t.pool.recordPush(target, planned.Slack)
+		if planned.IsExclusive {
+			target.slots = slices.Repeat(claim.Slots{planned.Slack}, len(target.slots))
+			t.pool.rankWorker(target)
+		}
 	}
 	return pushed
 }
@@ -28,7 +34,6 @@ func (t *leaseTable) sendClaim(holder *worker, first *cursor, planned claim.Clai
 		t.statistics.SplitCount++
 	}
 	if !planned.Part.IsWhole() {
-		pending.split.endsAt = max(pending.split.endsAt, t.now+planned.Cost)
 		if !first.isHedge {
 			planned.NextParts = t.planner.planNextParts(holder, first, planned)
 			t.duplicatePart(holder, first, planned)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/segment"
@@ -12,8 +11,6 @@ import (
 
 // split is the state of a segment that is encoded in parts. Each part stays on its worker, so a lost worker costs only its own.
 type split struct {
-	// endsAt is the time at which the claimed parts are expected to be encoded.
-	endsAt time.Duration
 	// encoded holds the ended leases of the encoded parts.
 	encoded []*lease
 	// prefetcher is the latest worker that got claim.Claim.OtherParts.

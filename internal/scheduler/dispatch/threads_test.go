@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,4 +46,42 @@ func TestCheapSessionsDoNotWaitOnASchedulerWhoseEncodesAllUseThreads(t *testing.
 		h.completeThreadedSteps(1, 150*time.Millisecond)
 		h.runWithSlots(500*time.Millisecond, 3)
 	}
+}
+
+// newCostlyDemand returns a viewer of a title with a keyframe every 20 s.
+func newCostlyDemand(titleID string, index uint32) demand.Demand {
+	stated := newDemand(titleID, index, 1)
+	stated.SourceCosts = buildSourceCosts(index, 20*time.Second)
+	return stated
+}
+
+func TestAReservedWorkerTakesOnlyALongPrerollAndOneAtATime(t *testing.T) {
+	const largeWorker = poolSize
+	h := newSchedulerHarness(t, dispatch.Config{})
+	reportWorkers := func() {
+		h.reportPool(claim.IdleSlack)
+		h.sendReport(largeWorker, claim.Report{
+			Registration: &claim.Registration{SlotCount: 4, CoreCount: 4}, Slots: slices.Repeat(claim.Slots{claim.IdleSlack}, 4),
+		})
+	}
+	selectLarge := func(claims []claim.Claim) []claim.Claim {
+		require.NotEmpty(t, claims)
+		return slices.DeleteFunc(claims, func(granted claim.Claim) bool { return h.holders[granted.ID] != largeWorker })
+	}
+	reportWorkers()
+	require.Empty(t, selectLarge(h.stateDemand(1, newDemand("cheap", 0, 1))))
+	reportWorkers()
+	exclusive := requireClaims(t, "a:6-8", selectLarge(h.stateDemand(2, newCostlyDemand("a", 6))))[0]
+	require.True(t, exclusive.IsExclusive)
+	require.Empty(t, selectLarge(h.stateDemand(3, newCostlyDemand("b", 6))))
+}
+
+func TestEverySegmentOfAMustWindowIsSplitOnSixWorkers(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	for worker := range dispatch.WorkerID(6) {
+		h.reportSlots(worker, claim.IdleSlack)
+	}
+	parts := h.stateDemand(1, newDemand("a", 0, 1))
+	slices.SortFunc(parts, func(left, right claim.Claim) int { return int(left.ID - right.ID) })
+	requireClaims(t, "a:0 a:0 a:1 a:1 a:2 a:2", parts)
 }

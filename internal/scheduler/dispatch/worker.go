@@ -18,6 +18,8 @@ type workerPool struct {
 	workers map[WorkerID]*worker
 	// targets holds every worker, the best one for a pushed claim first.
 	targets timeheap.Heap[*worker]
+	// multiCoreWorkers lists those with more than one core.
+	multiCoreWorkers []*worker
 	// quarantined lists the workers that get no claims because of their faults.
 	quarantined []*worker
 	// inputBoundOffset is the index in targets of the last result of takeNextWorker.
@@ -115,7 +117,9 @@ func (d *Dispatcher) ApplyReport(now time.Duration, id WorkerID, report claim.Re
 func (d *Dispatcher) registerWorker(id WorkerID, registration claim.Registration) *worker {
 	added := &worker{Registration: registration, tuning: d.tuning, id: id}
 	added.node.Value, added.Claims = added, nil
-	d.pool.workers[id] = added
+	if d.pool.workers[id] = added; added.CoreCount > 1 {
+		d.pool.multiCoreWorkers = append(d.pool.multiCoreWorkers, added)
+	}
 	for _, restated := range registration.Claims {
 		d.leases.removeIfComplete(d.leases.addLease(added, d.titles.ensureTitle(restated.Title).ensureTrack(restated.Track), nil,
 			restated))
@@ -145,6 +149,7 @@ func (d *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
 	removed.slots, removed.hasUnsentAssignment = nil, false
 	removed.node.Remove()
 	delete(d.pool.workers, id)
+	d.pool.multiCoreWorkers = slices.DeleteFunc(d.pool.multiCoreWorkers, func(listed *worker) bool { return listed == removed })
 }
 
 func (w *worker) countLeases(isCounted func(*lease) bool) (count int) {
@@ -159,7 +164,7 @@ func (w *worker) countLeases(isCounted func(*lease) bool) (count int) {
 // rankWorker orders workers by the slack of their least urgent slot. Among those
 // with a free slot, the one with the most comes first, and then the one whose
 // state is the most recent, which another scheduler is the least likely to have filled.
-// A slow worker comes after all others that urgent work can preempt; it requests look-ahead work instead.
+// A slow or reserved worker comes after all others that urgent work can preempt; it requests look-ahead work instead.
 func (p *workerPool) rankWorker(ranked *worker) {
 	const maxRankedIdleSlots = 1024
 	score := ranked.slots.GetMaxSlack()
@@ -169,7 +174,7 @@ func (p *workerPool) rankWorker(ranked *worker) {
 	if score > 0 {
 		score = max(score-time.Duration((ranked.getCostFactor()-1)*float64(p.tuning.SlackPerCostFactor)), 0)
 	}
-	if ranked.getCostFactor() > p.tuning.SlowWorkerFactor {
+	if ranked.getCostFactor() > p.tuning.SlowWorkerFactor || p.isReserved(ranked) {
 		score = min(score, 0)
 	}
 	p.targets.Set(&ranked.node, -score)

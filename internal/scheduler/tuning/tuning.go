@@ -41,7 +41,7 @@ type Tuning struct {
 	MinAccumulationSlack time.Duration
 	AccumulatedRunLength uint32
 
-	// Splits. journal/split-encodes.md and journal/long-preroll.md have the measurements.
+	// Splits. journal/split-planner.md has the measurements.
 
 	// MinWaitTarget is the wait for a cold must segment that splitting aims at while the queue lags by at most UsualLag.
 	MinWaitTarget, UsualLag time.Duration
@@ -49,15 +49,15 @@ type Tuning struct {
 	WaitTargetSlope float64
 	// QueueSlackPeriod is the time constant of the mean slack of the queue.
 	QueueSlackPeriod time.Duration
-	// An idle cluster spends (wait / MinWaitTarget) ^ WaitExponent seconds of CPU time to save a second of a wait.
-	WaitExponent float64
-	// The weight of CPU time rises exponentially with the share of the slots that must work needs, above UsualMustShare.
-	// Each probe counts as SlotsPerProbe. MinPricedSlotCount keeps the parts of one seek from raising it in a small cluster.
-	UsualMustShare, MustSharePriceSlope, SlotsPerProbe float64
-	MinPricedSlotCount                                 int
-	// LatenessWeight is the CPU time that it is worth to avoid a unit of lateness.
-	LatenessWeight          float64
-	MaxInterruptedPartCount int
+	// A wait of 1 s is worth IdleWaitWeight seconds of CPU time in an idle cluster, and MinWaitWeight in a full one.
+	IdleWaitWeight, MinWaitWeight float64
+	// One encode in a hundred takes twice its estimate. OverrunWeight is the CPU time that it is worth
+	// to remove a unit of cost that would then be late, down to UsualCostRatio times that of a 720p segment.
+	OverrunWeight, UsualCostRatio float64
+	// The weight falls exponentially with the share of the slots that must work needs, above UsualMustShare. Each
+	// probe counts as SlotsPerProbe. SeekSlotCount further slots keep one seek from lowering it in a small cluster.
+	UsualMustShare, MustShareSlope, SlotsPerProbe float64
+	SeekSlotCount                                 int
 	// MaxStragglerRatio is the time, over its estimate, within which nearly every part ends.
 	MaxStragglerRatio float64
 	// StragglerHorizon is the encode time, with preemptions, for whose delay look-ahead work starts earlier.
@@ -67,10 +67,12 @@ type Tuning struct {
 
 	// PreemptionDelay is the longest wait of must work for a free slot before it makes other work late.
 	PreemptionDelay time.Duration
-	// LongPrerollWait is the shortest possible wait from which a part goes to the fastest worker.
+	// LongPrerollWait is the shortest possible wait from which a claim goes to a reserved or the fastest worker.
 	LongPrerollWait time.Duration
-	// A segment whose shortest last part takes longer than CostlyPartCost on one core needs threads.
+	// A segment whose parts take longer than CostlyPartCost needs threads.
 	CostlyPartCost time.Duration
+	// Multi-core workers are reserved for long pre-rolls while at most one in WorkersPerReserved is one.
+	WorkersPerReserved int
 	// SlowWorkerFactor is the encode time, relative to the average worker, above which a worker is slow.
 	SlowWorkerFactor float64
 	// SlackPerCostFactor weighs a worker's speed against the slack of the work that a push would preempt.
@@ -177,11 +179,12 @@ func NewDefault() *Tuning {
 		SlackPerSegment: 3 * time.Second, AmortizedRunLength: 5, MinLookAheadRunLength: 3,
 		MinAccumulationSlack: 25 * time.Second, AccumulatedRunLength: 10,
 
-		MinWaitTarget: 700 * ms, UsualLag: 300 * ms, WaitTargetSlope: 1.5, QueueSlackPeriod: time.Second, WaitExponent: 5,
-		UsualMustShare: 0.35, MustSharePriceSlope: 6, SlotsPerProbe: 4, MinPricedSlotCount: 32,
-		LatenessWeight: 10, MaxInterruptedPartCount: 4, MaxStragglerRatio: 1.6, StragglerHorizon: 5 * time.Second,
+		MinWaitTarget: 700 * ms, UsualLag: 200 * ms, WaitTargetSlope: 1.4, QueueSlackPeriod: time.Second,
+		IdleWaitWeight: 1.2, MinWaitWeight: 0.008, OverrunWeight: 0.4, UsualCostRatio: 1.3,
+		UsualMustShare: 0.36, MustShareSlope: 13, SlotsPerProbe: 4, SeekSlotCount: 12,
+		MaxStragglerRatio: 1.6, StragglerHorizon: 5500 * ms,
 
-		PreemptionDelay: 150 * ms, LongPrerollWait: 900 * ms, CostlyPartCost: 2 * time.Second,
+		PreemptionDelay: 150 * ms, LongPrerollWait: time.Second, CostlyPartCost: 2 * time.Second, WorkersPerReserved: 3,
 		SlowWorkerFactor: 1.2, SlackPerCostFactor: 10 * time.Second, ScansPerSlot: 4,
 
 		UrgentLeaseTicks: ticksPerSecond * 40 / 100, IdleTimeoutTicks: ticksPerSecond * 65 / 100, LeaseTicks: ticksPerSecond * 120 / 100,

@@ -21,9 +21,9 @@ func (m *Manager) applyJobStates() {
 	m.shareBlockedCores()
 	var exclusiveJobs []*job
 	for _, held := range m.running {
-		if held.isBlockingNow() {
+		if held.isBlockingNow() || held.isExclusiveNow() {
 			m.setSuspended(held, false)
-			if held.threadCount >= minExclusiveThreads {
+			if held.threadCount >= minExclusiveThreads || held.isExclusiveNow() {
 				exclusiveJobs = append(exclusiveJobs, held)
 			}
 		}
@@ -54,9 +54,14 @@ func (m *Manager) shareBlockedCores() {
 
 func (j *job) isBlockingNow() bool { return j.IsBlocking && j.nextIndex == j.Segments.Start }
 
+func (j *job) isExclusiveNow() bool { return j.IsExclusive && j.Slack < 0 }
+
 func (j *job) isMustVideo() bool { return j.Tier == demand.Must && j.Track.Kind() == segment.KindVideo }
 
 func (j *job) yieldsCoreTo(exclusive *job) bool {
+	if exclusive.isExclusiveNow() {
+		return j.Slack >= 0 || j.Tier != demand.Must
+	}
 	return !j.isBlockingNow() && (j.Slack >= minYieldSlack || j.Title == exclusive.Title && !j.isStarted())
 }
 
@@ -87,7 +92,7 @@ func (m *Manager) computeThreadCount(started *job) int {
 			}
 		}
 	}
-	if started.IsBlocking {
+	if started.IsBlocking || started.IsExclusive {
 		return max(m.config.CoreCount-startedCount, 1)
 	}
 	return max(m.config.CoreCount/max(mustCount, 1), 1)

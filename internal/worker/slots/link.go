@@ -131,7 +131,7 @@ func (m *Manager) requestClaims() {
 		}
 	}
 	switch {
-	case count <= 0 || mostUrgent == nil || !m.isTakingClaims():
+	case count <= 0 || mostUrgent == nil || !m.isTakingClaims() || slices.ContainsFunc(m.running, (*job).isExclusiveNow):
 	case !m.isPublishBacklogged():
 		mostUrgent.report.RequestCount += count * m.computeBatchLength(mostUrgent.queueSlack)
 	case mostUrgent.queueStartAt < m.now && mostUrgent.countRequests() == 0:
@@ -152,6 +152,9 @@ func (l *link) countRequests() int {
 func (m *Manager) computeSlots() claim.Slots {
 	if !m.isTakingClaims() {
 		return nil
+	}
+	if offset := slices.IndexFunc(m.running, (*job).isExclusiveNow); offset >= 0 {
+		return slices.Repeat(claim.Slots{m.running[offset].Slack}, m.config.SlotCount)
 	}
 	slots, freeSlack := m.slotBuffer[:0], claim.IdleSlack
 	if m.isPublishBacklogged() {

@@ -177,6 +177,18 @@ func TestABlockingSegmentGetsAllCores(t *testing.T) {
 	h.requireLog("resume 1, start 3 x4, start 4 x4")
 }
 
+func TestAnExclusiveClaimSuspendsOtherWorkAndOffersNoSlot(t *testing.T) {
+	h := newHarness(t, 4, 4)
+	exclusive := newClaim(2, -time.Second, 1)
+	exclusive.IsExclusive = true
+	h.pushClaims(0, newClaim(1, time.Second, 5))
+	h.pushClaims(0, exclusive)
+	h.requireLog("start 1 x1, start 2 x4, suspend 1")
+	require.Equal(t, 4, h.lastReports[1].Slots.CountUnpreemptible())
+	h.HandleEncoded(h.now, 2)
+	h.requireLog("resume 1")
+}
+
 func TestATruncatedRunStopsAfterItsLastSegment(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 5))

@@ -1,0 +1,95 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/segment"
+)
+
+// Every part of a segment decodes from the previous keyframe, so only threads shorten a long pre-roll.
+// Such a segment gets an exclusive claim: all cores of one worker, which starts nothing else meanwhile.
+
+// computeSpeedup gives four threads the measured 2.8-fold speed.
+func computeSpeedup(threadCount int) float64 { return math.Pow(float64(max(threadCount, 1)), 0.75) }
+
+// applyThreads returns the time in which w does the single-threaded cost of granted.
+func (w *worker) applyThreads(granted *claim.Claim, cost time.Duration) time.Duration {
+	if !granted.IsExclusive {
+		return cost
+	}
+	return time.Duration(float64(cost) / computeSpeedup(w.CoreCount))
+}
+
+// countThreads returns the number of cores that a must encode would get.
+func (w *worker) countThreads() int {
+	if preemptibleCount := w.slots.CountAtLeast(0); preemptibleCount > 0 {
+		return max(w.CoreCount-(len(w.slots)-preemptibleCount), 1)
+	}
+	return 1
+}
+
+// isReserved reports whether checked is one of a few multi-core workers, which get other must work only if no other worker can.
+func (p *workerPool) isReserved(checked *worker) bool {
+	return checked.CoreCount > 1 && len(p.multiCoreWorkers)*p.tuning.WorkersPerReserved <= len(p.workers)
+}
+
+// findLargestWorker returns the multi-core worker that can give a must encode the most threads, or nil.
+func (p *workerPool) findLargestWorker() (best *worker) {
+	for _, candidate := range p.multiCoreWorkers {
+		if best == nil || cmp.Or(candidate.countThreads()-best.countThreads(), cmp.Compare(best.node.Key, candidate.node.Key)) > 0 {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// estimateShortestSplit returns the wait for a video segment in the shortest parts. A keyframe within it shortens only the last.
+func (p *claimPlanner) estimateShortestSplit(owner *viewer, estimated *track, index uint32, holder *worker) (wait time.Duration) {
+	for _, part := range []segment.Part{{End: minPartUnits}, {Start: segment.PartUnits - minPartUnits, End: segment.PartUnits}} {
+		wait = max(wait, p.costs.estimateCost(owner, estimated, step{index: index, part: part}, holder))
+	}
+	return wait
+}
+
+// isWorthAllCores reports whether the cursor's must segment has a long wait in parts, and a shorter one with the threads of holder.
+func (p *claimPlanner) isWorthAllCores(first *cursor, holder *worker) bool {
+	if holder.CoreCount < 2 || holder.countThreads() < holder.CoreCount || first.track.id.Kind() != segment.KindVideo || !first.track.isUntried(first.index) ||
+		first.viewer.findTier(first.index) != demand.Must || first.viewer.session.isBulk() {
+		return false
+	}
+	splitWait := p.planPartition(first, nil, 1).longestCost
+	hasLongPreroll := p.estimateShortestSplit(first.viewer, first.track, first.index, nil) > p.tuning.LongPrerollWait
+	cost := p.costs.estimateCost(first.viewer, first.track, step{index: first.index}, holder)
+	return (splitWait > p.tuning.CostlyPartCost || hasLongPreroll && p.pool.isReserved(holder)) &&
+		float64(cost)/computeSpeedup(holder.CoreCount) < float64(splitWait)
+}
+
+// adviseWorkerSize names the worker size that a segment needs, if its pre-roll puts the deadline at risk on every worker.
+func (p *claimPlanner) adviseWorkerSize(owner *viewer, advised *track, index uint32) string {
+	if advised.id.Kind() != segment.KindVideo || !advised.hasCostSample() {
+		return ""
+	}
+	shortest := p.estimateShortestSplit(owner, advised, index, nil)
+	for _, candidate := range p.pool.multiCoreWorkers {
+		cost := p.estimateShortestSplit(owner, advised, index, candidate)
+		shortest = min(shortest, time.Duration(float64(cost)/computeSpeedup(candidate.CoreCount)))
+	}
+	if shortest <= p.tuning.CostlyPartCost {
+		return ""
+	}
+	coreCount := p.costs.estimateCost(owner, advised, step{index: index}, nil)/p.tuning.CostlyPartCost + 1
+	return fmt.Sprintf("decoding from the previous keyframe takes about %.1f s on the best worker, however the segment is split: "+
+		"add a few workers with at least %d cores, or warm the title", shortest.Seconds(), coreCount)
+}
+
+// recordLateSegment keeps, for the status, the advice for a segment that has missed its deadline.
+func (p *claimPlanner) recordLateSegment(late *lease, index uint32) {
+	if advice := p.adviseWorkerSize(late.owner, late.track, index); advice != "" {
+		p.statistics.sizeAdvice, p.statistics.sizeAdviceAt = fmt.Sprintf("title %s: %s", late.Title.ID, advice), p.now
+	}
+}
