@@ -26,7 +26,7 @@ func (p *claimPlanner) findPrerollTarget(head *cursor) *worker {
 	return p.pool.findFastestWorker(nil)
 }
 
-// findFastestWorker returns the unreserved worker other than excluded that decodes fastest among those whose work has slack, or nil.
+// findFastestWorker returns the fastest unreserved worker other than excluded whose work has slack, or nil.
 func (p *workerPool) findFastestWorker(excluded *worker) (best *worker) {
 	for _, node := range p.targets {
 		if candidate := node.Value; candidate != excluded && candidate.slots.GetMaxSlack() >= 0 && !p.isReserved(candidate) &&

@@ -56,10 +56,10 @@ func (p *claimPlanner) estimateShortestSplit(owner *viewer, estimated *track, in
 	return wait
 }
 
-// isWorthAllCores reports whether the cursor's must segment has a long wait in parts, and a shorter one with the threads of holder.
+// isWorthAllCores reports whether the cursor's must segment has a long wait in parts, and a shorter one on holder.
 func (p *claimPlanner) isWorthAllCores(first *cursor, holder *worker) bool {
-	if holder.CoreCount < 2 || holder.countThreads() < holder.CoreCount || first.track.id.Kind() != segment.KindVideo || !first.track.isUntried(first.index) ||
-		first.viewer.findTier(first.index) != demand.Must || first.viewer.session.isBulk() {
+	if holder.CoreCount < 2 || holder.countThreads() < holder.CoreCount || first.track.id.Kind() != segment.KindVideo ||
+		!first.track.isUntried(first.index) || first.viewer.findTier(first.index) != demand.Must || first.viewer.session.isBulk() {
 		return false
 	}
 	splitWait := p.planPartition(first, nil, 1).longestCost

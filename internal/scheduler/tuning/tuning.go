@@ -187,7 +187,8 @@ func NewDefault() *Tuning {
 		PreemptionDelay: 150 * ms, LongPrerollWait: time.Second, CostlyPartCost: 2 * time.Second, WorkersPerReserved: 3,
 		SlowWorkerFactor: 1.2, SlackPerCostFactor: 10 * time.Second, ScansPerSlot: 4,
 
-		UrgentLeaseTicks: ticksPerSecond * 40 / 100, IdleTimeoutTicks: ticksPerSecond * 65 / 100, LeaseTicks: ticksPerSecond * 120 / 100,
+		UrgentLeaseTicks: ticksPerSecond * 40 / 100, IdleTimeoutTicks: ticksPerSecond * 65 / 100,
+		LeaseTicks:  ticksPerSecond * 120 / 100,
 		UrgentSlack: time.Second, MinPromotion: 250 * ms, OverdueCostRatio: 1.5, OverdueMargin: 400 * ms, SlotsPerHedge: 20,
 		MaxAttempts: 3, ConfirmingWorkerCount: 2, AttemptDelay: 250 * ms, MustRetryDelay: 5 * time.Second,
 		FarRetryDelay: 5 * time.Minute, MinTrackBackoff: 50 * ms, MaxBackoffDoublings: 10,
