@@ -64,6 +64,20 @@ func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
 			stopNodes(n)
 			require.NoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, store.ShardDirectoryName)))
 		}},
+		"truncated file is deleted by a start that cannot repair it": {
+			expectsScan: true, restoredCount: 1, change: func(t *testing.T, n *testNode) {
+				stopNodes(n)
+				paths, repairRate := n.listShardFiles(), n.config.RepairBytesPerSecond
+				for _, path := range paths {
+					require.NoError(t, os.Truncate(path, 10))
+				}
+				n.config.RepairBytesPerSecond = 1
+				startNodes(n)
+				n.cluster.waitUntil(func() bool { return !slices.Contains(n.listShardFiles(), paths[0]) }, "the file is deleted")
+				stopNodes(n)
+				n.config.RepairBytesPerSecond = repairRate
+			},
+		},
 		"damaged record": {expectsScan: true, change: func(t *testing.T, n *testNode) {
 			stopNodes(n)
 			record, err := os.ReadFile(n.getAuditRecordPath())

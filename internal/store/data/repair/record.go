@@ -76,7 +76,9 @@ func (r *Repairer) saveAuditRecord() error {
 	r.savedHeader, header.FileCount = header, uint32(len(files))
 	encoded, _ := binary.Append(nil, binary.BigEndian, header)
 	encoded, _ = binary.Append(encoded, binary.BigEndian, files)
-	return writeFile(r.AuditRecordPath, binary.BigEndian.AppendUint32(encoded, storepb.ComputeChecksum(encoded)))
+	err := writeFile(r.AuditRecordPath, binary.BigEndian.AppendUint32(encoded, storepb.ComputeChecksum(encoded)))
+	r.isRecordValid = r.isRecordValid || err == nil
+	return err
 }
 
 func writeFile(path string, content []byte) error {
@@ -87,9 +89,13 @@ func writeFile(path string, content []byte) error {
 }
 
 // recordFileRemoval needs no sync and ignores errors, because a missing ID only causes a scan.
+// It leaves an invalid record invalid: a truncated file is deleted as empty, although the index references it.
 func (r *Repairer) recordFileRemoval(file shardlog.FileID) {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
+	if !r.isRecordValid {
+		return
+	}
 	if record, err := os.OpenFile(r.AuditRecordPath, os.O_WRONLY|os.O_APPEND, 0); err == nil {
 		_ = errors.Join(binary.Write(record, binary.BigEndian, file), record.Close())
 	}
@@ -101,7 +107,7 @@ func (r *Repairer) loadAuditRecord() {
 	if err == nil && !failpoint.IsActive(failpoint.StartSkipsLoggedCommits) {
 		err = r.Consensus.ReplayCommands(header.Position.AppliedIndex, r.observeLoggedCommand)
 	}
-	if err == nil {
+	if r.isRecordValid = err == nil; r.isRecordValid {
 		r.resumable, r.degraded.hasOverflowed = &header, r.degraded.hasOverflowed || header.HasDegradedEntries
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		r.Logger.Info("this start audits the whole index", "cause", err)

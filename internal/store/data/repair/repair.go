@@ -69,10 +69,11 @@ type Repairer struct {
 	// hasFailedRead is set until the next probe of the disk.
 	hasFailedRead atomic.Bool
 
-	// saveMutex guards savedFiles and savedHeader, which describe SuspectFilesPath and AuditRecordPath.
-	saveMutex   sync.Mutex
-	savedHeader auditHeader
-	savedFiles  []shardlog.FileID
+	// saveMutex guards savedFiles, savedHeader and isRecordValid, which describe SuspectFilesPath and AuditRecordPath.
+	saveMutex     sync.Mutex
+	savedHeader   auditHeader
+	savedFiles    []shardlog.FileID
+	isRecordValid bool
 
 	mutex sync.Mutex
 	// audited is the membership for which the last audit of the index completed.
