@@ -363,9 +363,11 @@ type DemandBatch struct {
 	// Set in every heartbeat, and when the set of reachable schedulers changes.
 	State *GatewayState `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	// The gateway's uptime when it sent the batch.
-	UptimeUs      int64 `protobuf:"varint,10,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UptimeUs int64 `protobuf:"varint,10,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// The demand.Session.ID of sessions that play on this gateway. The scheduler relays them to the other gateways.
+	PlayingSessionIds []uint64 `protobuf:"fixed64,11,rep,packed,name=playing_session_ids,json=playingSessionIds,proto3" json:"playing_session_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DemandBatch) Reset() {
@@ -445,6 +447,13 @@ func (x *DemandBatch) GetUptimeUs() int64 {
 		return x.UptimeUs
 	}
 	return 0
+}
+
+func (x *DemandBatch) GetPlayingSessionIds() []uint64 {
+	if x != nil {
+		return x.PlayingSessionIds
+	}
+	return nil
 }
 
 type GatewayState struct {
@@ -588,9 +597,11 @@ type SchedulerState struct {
 	// Work queues while slots wait for the scheduler.
 	IsSaturated bool `protobuf:"varint,19,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
 	// demand.Backpressure.RemuxLoad.
-	RemuxLoad     float64 `protobuf:"fixed64,20,opt,name=remux_load,json=remuxLoad,proto3" json:"remux_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemuxLoad float64 `protobuf:"fixed64,20,opt,name=remux_load,json=remuxLoad,proto3" json:"remux_load,omitempty"`
+	// DemandBatch.playing_session_ids of the other gateways since the previous state of the stream.
+	PlayingSessionIds []uint64 `protobuf:"fixed64,21,rep,packed,name=playing_session_ids,json=playingSessionIds,proto3" json:"playing_session_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SchedulerState) Reset() {
@@ -714,6 +725,13 @@ func (x *SchedulerState) GetRemuxLoad() float64 {
 	return 0
 }
 
+func (x *SchedulerState) GetPlayingSessionIds() []uint64 {
+	if x != nil {
+		return x.PlayingSessionIds
+	}
+	return nil
+}
+
 // Failure reports that a demanded segment or probe has failed for now.
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -819,7 +837,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05faultJ\x04\b\x04\x10\x05\"\xc9\x02\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05faultJ\x04\b\x04\x10\x05\"\xf9\x02\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
@@ -828,7 +846,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x04node\x18\x06 \x01(\v2 .playhead.scheduler.v1.NodeStateR\x04node\x129\n" +
 	"\x05state\x18\t \x01(\v2#.playhead.scheduler.v1.GatewayStateR\x05state\x12\x1b\n" +
 	"\tuptime_us\x18\n" +
-	" \x01(\x03R\buptimeUsJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"i\n" +
+	" \x01(\x03R\buptimeUs\x12.\n" +
+	"\x13playing_session_ids\x18\v \x03(\x06R\x11playingSessionIdsJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"i\n" +
 	"\fGatewayState\x12*\n" +
 	"\x0eadmission_rate\x18\x01 \x01(\x01H\x00R\radmissionRate\x88\x01\x01\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\fR\bbalancesB\x11\n" +
@@ -839,7 +858,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
 	"\x12SessionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x82\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb2\x05\n" +
 	"\x0eSchedulerState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_refusing\x18\x02 \x01(\bR\n" +
@@ -857,7 +876,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x10echoed_uptime_us\x18\x12 \x01(\x03R\x0eechoedUptimeUs\x12!\n" +
 	"\fis_saturated\x18\x13 \x01(\bR\visSaturated\x12\x1d\n" +
 	"\n" +
-	"remux_load\x18\x14 \x01(\x01R\tremuxLoad\x1a@\n" +
+	"remux_load\x18\x14 \x01(\x01R\tremuxLoad\x12.\n" +
+	"\x13playing_session_ids\x18\x15 \x03(\x06R\x11playingSessionIds\x1a@\n" +
 	"\x12WorkerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10\"I\n" +

@@ -173,10 +173,12 @@ func startSessions(
 		return nil, nil, err
 	}
 	config.GetOwnDelay, config.GetAdmissionRate = probe.getDelay, func() float64 { return table.GetStartRate() }
+	config.OnPlayingSessions = func(sessionIDs []uint64) { table.AddRemoteSessions(sessionIDs) }
 	if router, err = schedulerclient.NewRouter(config); err != nil {
 		return nil, nil, err
 	}
 	table = sessions.NewTable(router)
+	table.AnnounceSession = router.AnnounceSession
 	components.Go(func() { router.Run(ctx) })
 	components.Go(func() { table.Run(ctx) })
 	components.Go(func() {

@@ -37,6 +37,8 @@ type gateway struct {
 	workerChanges map[string]bool
 	// sessionStates is the next schedulerpb.DemandReply.SessionStates.
 	sessionStates map[uint64]uint32
+	// playingSessionIDs is the next schedulerpb.SchedulerState.PlayingSessionIds.
+	playingSessionIDs []uint64
 }
 
 // StreamDemand implements schedulerpb.DemandServiceServer.
@@ -83,6 +85,7 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 		if batch.GetState() != nil && !sender.outbox.IsClosed() {
 			s.dispatcher.SetGatewayState(sender.id, state)
 		}
+		s.relayPlayingSessionsLocked(sender, batch.GetPlayingSessionIds())
 		for _, id := range batch.GetMovedIds() {
 			s.dispatcher.HandOverDemand(now, sender.id, demand.ID(id))
 		}
@@ -101,6 +104,17 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 		})
 	}
 	return nil
+}
+
+func (s *server) relayPlayingSessionsLocked(sender *gateway, sessionIDs []uint64) {
+	if len(sessionIDs) == 0 {
+		return
+	}
+	for _, receiver := range s.gateways {
+		if receiver != sender {
+			receiver.playingSessionIDs = append(receiver.playingSessionIDs, sessionIDs...)
+		}
+	}
 }
 
 func decodeGatewayState(message *schedulerpb.GatewayState) (ledger.GatewayState, error) {
@@ -151,6 +165,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		}
 	}
 	state.WorkerChanges, receiver.workerChanges = receiver.workerChanges, map[string]bool{}
+	state.PlayingSessionIds, receiver.playingSessionIDs = receiver.playingSessionIDs, nil
 	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
 }
 

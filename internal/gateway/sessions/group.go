@@ -47,7 +47,8 @@ type Group struct {
 	sessionlessHolds map[sessionlessKey]*sessionlessHold
 	// retentions holds the references to sessionlessHolds that outlive their requests.
 	retentions []retention
-	paused     pausedSessions
+	// paused records the removed sessions that had played. A paused stock player cannot be told from one that has left.
+	paused sessionRecords
 	// deletedCount is the number of sessions that have isDeleted.
 	deletedCount int
 }
@@ -62,6 +63,8 @@ type session struct {
 	isResuming bool
 	// isAdmittedToOriginal is set by Table.AdmitToOriginal.
 	isAdmittedToOriginal bool
+	// nextAnnouncementAt is the earliest time of the next call of Table.AnnounceSession.
+	nextAnnouncementAt time.Duration
 	// isDeleted means that the session is kept only to order statements that arrive late.
 	isDeleted bool
 }
@@ -114,7 +117,7 @@ func (g *Group) countSessions() int { return len(g.sessions) - g.deletedCount }
 // UpdateSessions updates all demand and removes idle sessions. The owner calls it every viewer.UpdateInterval.
 func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
 	g.expireRetentions(now)
-	g.paused.expireRecords(now)
+	g.paused.expireRecords(now, pauseRetention, maxSessionsPerStripe)
 	g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
 		if current.IsPlaying(now) {
 			playingCount++

@@ -22,13 +22,14 @@ func (t *Table) MayRemux(id ID) (mayRemux bool) {
 
 // AdmitToOriginal returns zero if session id may have segments remuxed from now on, and otherwise the time after which its
 // client should try again. remuxLoad is that of demand.Backpressure. If canPostpone, the call can take maxPacingTime.
+// A session that has played on another gateway is admitted at once, because its move adds no remuxes.
 func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (retryDelay time.Duration) {
 	nameHash := maphash.String(t.seed, id.Name)
 	for pacedTime := time.Duration(0); ; pacedTime += capacity.TickInterval {
 		state := capacity.Free
 		t.useGroup(nameHash, func(now time.Duration, g *Group) {
 			current := g.getSession(now, id)
-			if !current.mayRemux() {
+			if !current.mayRemux() && !t.takeRemoteSession(id) {
 				state = t.Remuxes.AdmitNewcomer(remuxLoad)
 			}
 			t.starts.mutex.Lock()

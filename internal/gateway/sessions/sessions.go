@@ -36,6 +36,8 @@ type Table struct {
 	// The owner feeds Remuxes with the calls to workers, and Egress with the responses.
 	Remuxes capacity.Remuxes
 	Egress  capacity.Meter
+	// AnnounceSession, if set before Run, passes the hash of a session that has played to AddRemoteSessions of other gateways.
+	AnnounceSession func(hash demand.ID)
 
 	sink      viewer.Sink
 	createdAt time.Time
@@ -45,6 +47,7 @@ type Table struct {
 	newcomerHoldLimit int64
 	starts            startLimiter
 	turns             turnQueue
+	remote            remoteSessions
 
 	lastDemandID atomic.Uint64
 	sessionCount atomic.Int64
@@ -86,7 +89,10 @@ func (t *Table) Run(ctx context.Context) {
 				return
 			}
 		}
-		t.useGroup(uint64(offset), func(now time.Duration, g *Group) { t.playingUpdateCount.Add(int64(g.UpdateSessions(now))) })
+		t.useGroup(uint64(offset), func(now time.Duration, g *Group) {
+			t.playingUpdateCount.Add(int64(g.UpdateSessions(now)))
+			t.announceSessions(now, g)
+		})
 	}
 }
 

@@ -34,6 +34,8 @@ type Config struct {
 	// OnWorkers, if set, receives the addresses of the workers of all reachable schedulers, with duplicates. It
 	// must not block. It is not called when a scheduler fails, so the last list outlasts the schedulers.
 	OnWorkers func(addresses []string)
+	// OnPlayingSessions, if set, receives the arguments of AnnounceSession on other gateways. It is called without any lock held.
+	OnPlayingSessions func(sessionIDs []uint64)
 	// GetAdmissionRate, if set, returns the sessions per second that all schedulers together may admit
 	// through this gateway, or +Inf. It must not block or call the Router.
 	GetAdmissionRate func() float64
@@ -148,6 +150,15 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 		r.deferred.removeDemand(routed.Session.ID, id)
 		r.sessions.AddDemands(routed.Session.ID, -1)
 		r.updateWaitStartLocked(routed.Session.ID)
+	}
+}
+
+// AnnounceSession tells the other gateways that session sessionID plays. It does nothing while no scheduler is reachable.
+func (r *Router) AnnounceSession(sessionID demand.ID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if owner := r.findOwnerLocked(uint64(sessionID)); owner != nil {
+		owner.playingSessionIDs = append(owner.playingSessionIDs, uint64(sessionID))
 	}
 }
 

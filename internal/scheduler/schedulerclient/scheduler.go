@@ -78,6 +78,8 @@ type scheduler struct {
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
+	// playingSessionIDs is schedulerpb.DemandBatch.PlayingSessionIds of the next heartbeat.
+	playingSessionIDs []uint64
 }
 
 // markChangedLocked queues the state of demand id for sending. A nil scheduler ignores it.
@@ -187,6 +189,7 @@ func (s *scheduler) takeBatch() *schedulerpb.DemandBatch {
 	defer s.router.mutex.Unlock()
 	if s.isStateDue.Swap(false) {
 		batch.State = s.buildStateLocked()
+		batch.PlayingSessionIds, s.playingSessionIDs = s.playingSessionIDs, nil
 	}
 	now, count := time.Now(), min(len(s.changeQueue), maxBatchChanges)
 	for _, id := range s.changeQueue[:count] {
@@ -230,6 +233,9 @@ func (s *scheduler) receiveReplies(stream demandStream) error {
 		}
 		if reply.GetState() != nil {
 			s.applyState(reply.GetState())
+		}
+		if sessionIDs := reply.GetState().GetPlayingSessionIds(); len(sessionIDs) > 0 && s.router.config.OnPlayingSessions != nil {
+			s.router.config.OnPlayingSessions(sessionIDs)
 		}
 		s.router.applySessionStates(reply.GetSessionStates())
 		for _, failure := range reply.GetFailures() {
