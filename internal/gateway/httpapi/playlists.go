@@ -38,8 +38,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
 	}
-	isApple := isApplePlayer(c.request.UserAgent())
-	mayNotPlay := manifest.Original.IsRotated && isApple || manifest.Original.HasOverlaps && (isApple || bounds.CannotAdapt)
+	mayNotPlay := (manifest.Original.IsRotated || manifest.Original.HasOverlaps) && isApplePlayer(c.request.UserAgent())
 	if selection != playlist.SelectOriginal && (mayNotPlay || !s.originals.CanOffer(title, manifest)) {
 		selection = playlist.SelectEncoded
 	}

@@ -48,7 +48,8 @@ func computeHeight(variant *segment.TrackInfo) int {
 func listBoundedVariants(manifest *segment.Manifest, selection Selection, bounds Bounds) []segment.TrackInfo {
 	maxHeight := cmp.Or(bounds.Max, math.MaxInt)
 	original := manifest.FindTrack(segment.TrackOriginal)
-	if original != nil && selection != SelectOriginal && !bounds.allowsOriginal(original) {
+	if original != nil && selection != SelectOriginal &&
+		(!bounds.allowsOriginal(original) || manifest.Original.HasOverlaps && bounds.CannotAdapt) {
 		selection = SelectEncoded
 	}
 	variants := listVariants(manifest, selection)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/segment"
@@ -84,11 +85,7 @@ func TestOriginalAboveTheViewersLimitIsLastOrAbsent(t *testing.T) {
 		{CannotAdapt: true}:            "[360p 720p 1080p]",
 		{CannotAdapt: true, MaxBitsPerSecond: 30_000_000}: "[original 360p 720p 1080p]",
 	} {
-		var tracks []segment.Track
-		for _, variant := range listBoundedVariants(manifest, SelectDefault, bounds) {
-			tracks = append(tracks, variant.Track)
-		}
-		require.Equal(t, expected, fmt.Sprint(tracks), "%+v", bounds)
+		require.Equal(t, expected, listVariantNames(manifest, bounds), "%+v", bounds)
 	}
 }
 
@@ -113,4 +110,38 @@ func TestCodecThatSomePlayersLackIsListedWithEveryFallback(t *testing.T) {
 	require.Equal(t, "audio-0 360p+mp4a 720p+mp4a", listStreams(t, manifest, SelectDefault, Bounds{}))
 	manifest.Tracks = append(manifest.Tracks, newAudio(2, ""))
 	require.Equal(t, "audio-0 audio-2 original+mp4a", listStreams(t, manifest, SelectOriginal, Bounds{}), "a group has one codec")
+}
+
+func TestOriginalWithAHighPeakKeepsTheRenditionsBelowIt(t *testing.T) {
+	manifest := newLadderManifest()
+	original := manifest.FindTrack(segment.TrackOriginal)
+	manifest.SourceBitsPerSecond, original.BitsPerSecond, original.PeakBitsPerSecond = 3_500_000, 3_500_000, 14_000_000
+	require.Equal(t, "[360p 720p original]", listVariantNames(manifest, Bounds{}))
+}
+
+func listVariantNames(manifest *segment.Manifest, bounds Bounds) string {
+	var names []string
+	for _, variant := range listBoundedVariants(manifest, SelectDefault, bounds) {
+		names = append(names, variant.Track.String())
+	}
+	return fmt.Sprint(names)
+}
+
+func TestDefaultEncodesServeThePlayersThatGetNoOriginal(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		editOriginal func(*segment.Original)
+		expected     string
+	}{
+		"ordinary":  {func(*segment.Original) {}, "[360p]"},
+		"HEVC":      {func(original *segment.Original) { original.Tracks[0].Codec = "hvc1" }, "[360p 720p 1080p audio-0]"},
+		"slides":    {func(original *segment.Original) { original.HasOverlaps = true }, "[360p 720p 1080p audio-0]"},
+		"high peak": {func(original *segment.Original) { original.Tracks[0].PeakBitsPerSecond = 9e6 }, "[360p 720p 1080p audio-0]"},
+	} {
+		manifest, audio := newLadderManifest(), newAudio(0, "")
+		manifest.Tracks = append(manifest.Tracks, audio)
+		audio.Track = audio.Track.ToCopied()
+		manifest.Original.Tracks = append(manifest.Original.Tracks, audio)
+		testCase.editOriginal(&manifest.Original)
+		assert.Equal(t, testCase.expected, fmt.Sprint(ListDefaultEncodes(manifest)), name)
+	}
 }

@@ -1,23 +1,24 @@
 package playlist
 
-import (
-	"slices"
+import "github.com/dimora/playhead/internal/segment"
 
-	"github.com/dimora/playhead/internal/segment"
-)
-
-// ListDefaultEncodes returns the encoded tracks from which the tracks of the default playlist are served.
+// ListDefaultEncodes returns the encoded tracks from which the default playlist is served, also to a player that cannot adapt.
 func ListDefaultEncodes(manifest *segment.Manifest) (tracks []segment.Track) {
-	variants := listVariants(manifest, SelectDefault)
-	for _, variant := range variants {
-		if !variant.Track.IsCopied() {
-			tracks = append(tracks, variant.Track.ToEncoded())
+	isListed := map[segment.Track]bool{}
+	for _, bounds := range []Bounds{{}, {CannotAdapt: true}} {
+		variants := listBoundedVariants(manifest, SelectDefault, bounds)
+		for _, variant := range variants {
+			if !variant.Track.IsCopied() {
+				isListed[variant.Track.ToEncoded()] = true
+			}
+		}
+		groups := listAudioGroups(manifest, variants)
+		for _, audio := range groups[len(groups)-1].tracks {
+			isListed[audio.Track] = true
 		}
 	}
-	groups := listAudioGroups(manifest, variants)
 	for _, info := range manifest.Tracks {
-		isListed := func(audio Alternative) bool { return audio.Track == info.Track }
-		if info.Track.Kind() == segment.KindSubtitles || slices.ContainsFunc(groups[len(groups)-1].tracks, isListed) {
+		if info.Track.Kind() == segment.KindSubtitles || isListed[info.Track] {
 			tracks = append(tracks, info.Track)
 		}
 	}

@@ -47,8 +47,10 @@ func listVariants(manifest *segment.Manifest, selection Selection) []segment.Tra
 	variants := []segment.TrackInfo{*original}
 	for offset, rendition := range renditions {
 		savesBandwidth := rendition.PeakBitsPerSecond < original.PeakBitsPerSecond && rendition.BitsPerSecond < original.BitsPerSecond
-		if selection == SelectAll || original.NeedsFallback() ||
-			savesBandwidth && (offset == 0 || isCappedBelow(manifest, rendition.Track, original)) {
+		// A link that cannot carry a high peak needs every step below it, whatever the original's average.
+		isWorthwhile := offset == 0 || original.PeakBitsPerSecond > startBitsPerSecond ||
+			isCappedBelow(manifest, rendition.Track, original)
+		if selection == SelectAll || original.NeedsFallback() || savesBandwidth && isWorthwhile {
 			variants = append(variants, rendition)
 		}
 	}
