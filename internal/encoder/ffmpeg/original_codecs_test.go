@@ -133,6 +133,37 @@ func TestGapInCopiedOpusOrSurroundAudioIsSilent(t *testing.T) {
 	}
 }
 
+func TestLostPacketsOfOpusOrSurroundAudioKeepTheVersion(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"aac -ac 6", "libopus -ac 2"} {
+		// The probe inspects only the first audio frames of a source of this size.
+		complete := writeTemporaryFile(t, "film.mkv", generateFile(t, "mkv",
+			"-f lavfi -i testsrc2=s=640x360:r=25:d=8,noise=alls=60:allf=t -f lavfi -i anoisesrc=d=8:r=48000:seed=1 "+
+				"-c:v libx264 -preset ultrafast -g 50 -b:v 10M -c:a %s", options))
+		probeFiltered := func(filter string) *testTitle {
+			data := generateFile(t, "mkv", "-i %s -c copy -bsf:a %s", complete, filter)
+			require.Greater(t, len(data), remux.MaxFullyInspectedBytes)
+			return probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond})
+		}
+		title := probeFiltered(`noise=drop=between(pts*tb\,2.5\,5.5)*not(mod(n\,7))`)
+		expectedSeconds, expectedHashes := hashFrames(t, title.file.data, "-vn -c copy")
+		videoSeconds, _ := hashFrames(t, title.file.data, "-an -fps_mode passthrough -frames 1 -enc_time_base 1:120000")
+		seconds, hashes := hashFrames(t, slices.Concat(title.remuxTrack(t, firstAudioTrack.ToCopied())...), "-vn -c copy")
+		for index := 2; index < len(expectedHashes)-2; index++ {
+			require.Contains(t, hashes, expectedHashes[index], "%s: frame %d", options, index)
+			require.InDelta(t, expectedSeconds[index]-videoSeconds[0], seconds[slices.Index(hashes, expectedHashes[index])], 0.0022)
+		}
+
+		// These are the timestamps after a change of the sample rate from 48 kHz to 44.1 and to 24 kHz.
+		for _, excessRatio := range []string{"0.0884", "1"} {
+			title = probeFiltered(`setts=ts=TS+max(TS-2500\,0)*` + excessRatio + `,noise=drop=gt(pts*tb\,8)`)
+			require.NotNil(t, title.Manifest.FindTrack(firstAudioTrack.ToCopied()), title.Manifest.Original.Refusals)
+			_, err := title.encoder.Remux(t.Context(), title.newJob(firstAudioTrack.ToCopied(), 2, 3))
+			require.ErrorIs(t, err, media.ErrUnreplaceable, "%s: %s", options, excessRatio)
+		}
+	}
+}
+
 func TestUnsuitableStreamsOfOtherCodecsAreNotCopied(t *testing.T) {
 	t.Parallel()
 	for reason, options := range map[string]string{

@@ -56,8 +56,9 @@ func (p audioPlan) newStream(source *Source, audio *media.Audio) audioframes.Str
 
 // readFrames returns the frames with the numbers [first, end). It fails with
 // media.ErrNeedsEncode if they would not play, or have more than maxGapCount discontinuities.
+// With allowsLosses, lost packets do not count.
 func (p audioPlan) readFrames(
-	source *Source, audio *media.Audio, first, end int64, maxGapCount int,
+	source *Source, audio *media.Audio, first, end int64, maxGapCount int, allowsLosses bool,
 ) ([]audioframes.Frame, error) {
 	stream := p.newStream(source, audio)
 	read, margin := stream.ReadFrames, int64(0)
@@ -68,6 +69,9 @@ func (p audioPlan) readFrames(
 	frames = slices.DeleteFunc(frames, func(frame audioframes.Frame) bool {
 		return frame.GetNumber(audio.FrameStep) < first || frame.GetNumber(audio.FrameStep) >= end
 	})
+	if allowsLosses {
+		maxGapCount += countLosses(frames, audio)
+	}
 	if source.mode != modeChecked {
 		return frames, err
 	} else if errors.Is(err, container.ErrUnsupported) {
@@ -76,6 +80,17 @@ func (p audioPlan) readFrames(
 		return nil, newRefusal("%w: the audio has %d gaps or overlaps from frame %d on", media.ErrNeedsEncode, count, first)
 	}
 	return frames, cmp.Or(p.newCodec(audio).checkFrames(frames), err)
+}
+
+// countLosses returns the number of gaps of whole frames, up to a third of frames. At half the sample rate, each frame has one.
+func countLosses(frames []audioframes.Frame, audio *media.Audio) (count int) {
+	step, tolerance := audio.FrameStep, convertToTicks(timestampTolerance, audio.SampleRate)
+	for index := 1; index < len(frames); index++ {
+		if gap := frames[index].Start - frames[index-1].Start - step + tolerance; gap >= step && gap%step <= 2*tolerance {
+			count++
+		}
+	}
+	return min(count, len(frames)/3)
 }
 
 // readSegment returns the samples of the segment at index. A gap becomes silence, and an overlap drops the earlier frame.
@@ -96,7 +111,8 @@ func (p audioPlan) readSegment(
 		readEnd = max(end, min(first+gridCount, titleEnd))
 		maxGapCount = int(maxDiscontinuityCount * max(end-first, gridCount) / gridCount)
 	}
-	frames, err := p.readFrames(source, audio, first, readEnd, maxGapCount)
+	// A track without replacements would lose its version, although an encode would also have silence for a lost packet.
+	frames, err := p.readFrames(source, audio, first, readEnd, maxGapCount, track.NeedsFallback())
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 			}
 		}
 	}
-	frames, err := p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(end)+1, maxDiscontinuityCount)
+	frames, err := p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(end)+1, maxDiscontinuityCount, false)
 	var frameBytes int64
 	for _, frame := range frames {
 		frameBytes += int64(len(frame.Data))
