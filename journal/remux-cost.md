@@ -84,3 +84,47 @@ The last row needs about 4 GB of chunks within 8 s, over a link of 300 MB/s.
 
 Only the gateway knows that another worker has built the segment that one failed. It tells that worker, whose next report counts as a fault, at most one a second.
 So the schedulers' quarantine needed no new input from gateways. Timeouts of the store are no fault: in the first run above, they marked healthy workers as faulty.
+
+## From 14 to 7 ms for each MB
+
+With indexed titles the probes and chunk reads above are gone, and a worker and a gateway still took 13.6 ms for each MB. Their roofline is 2.5 ms on an
+idle core: receive, GHASH, CTR, SHA-256, seal and send, then receive, open and send.
+
+`playhead-bench originals -- --original-digest-only` for 40 s, with one worker, on four cores of a shared virtual machine. Each row is one run of 200 to 300
+viewers, with the index of one title copied to all. The load of the other cores changed the cost of SHA-256 alone from 0.63 to 0.87 ms, and that of sealing
+from 0.32 to 0.57, so rows that differ by under 15% say nothing. The last column compares profiles.
+
+| Cumulative change | Worker | Gateway | Read ratio | Commits for each viewer-second | Alone, ms for each MB |
+|---|---|---|---|---|---|
+| None | 7.9 | 5.6 | 1.73 | 1.08 | |
+| [Pairs](paired-segments.md); the digest is sealed with its segment; pooled memory, and the cache only at a second request | 7.0 | 3.2 | 1.38 | 0.36 | Not separated. The gateway loses its SHA-256 (0.8) and its new memory |
+| One request for each read plan, in a cache that lives for one call | 6.8 | 3.8 | 1.18 | 0.37 | S3 client 0.28 to 0.22. The seek p50 stayed |
+| The header is written before the packets; a page is skipped without building samples; three times the page cache; gRPC frames are not zeroed | 6.4 | 3.7 | 1.18 | 0.36 | Copy 0.25, decompression of pages 0.25, zeroing 0.1. Skipping gained at most 0.05 |
+| HTTP/1.1 instead of gRPC for the remux | 4.7 | 2.2 | 1.18 | 0.37 | Copies 0.7, frames and system calls about 0.8. The host was also quieter |
+| The end of a load stays for the next GOP | 4.7 | 2.3 | 1.09 | 0.37 | None visible |
+
+- **gRPC** cuts a message into frames of 16 KiB, and copies each byte once on the worker and twice on the gateway. A codec without copies, a larger read buffer and
+  a pool that does not zero left 0.7 ms of copies. HTTP/1.1 reads a body straight into the segment's buffer. It shares the port, the TLS handshake and the protocol number, and
+  takes one connection for each call in progress. The first version passed the address as the TLS name, which gRPC takes from the credentials, so every secured remux failed.
+- **The shared block cache** turned over in 2 s at 250 viewers, so the excess of each 1 MiB load was gone before the next GOP needed it.
+- **The last audio frames of a GOP lie behind the next keyframe,** 130 KB further in this clip. One request must therefore read that keyframe, which the next GOP would read again.
+- **A full cache can reject a new entry,** so a segment that awaits its first request is held outside it. Only the response that takes it from there recycles its memory.
+- **An unsealed segment** carries a CRC-32C of its bytes and digest, in the role of the seal's tag. The gateway then hashes nothing in either case.
+- Wrong guess: that page walks made the copies slow. Huge pages changed a copy of 1.5 MB from 0.13 to 0.09 ms for each MB, and nothing else.
+- Wrong guess: that timeouts at 5,000 viewers were calls that hung. They were statements of demand, and [admission](admission-of-originals.md) had postponed some for 1 s,
+  beyond the 0.6 s after which a client changes its gateway. That is now 0.4 s. Stalls of the host had the same effect afterwards.
+
+| Variant, one run each, before the last row | Worker | Gateway | Cause of the difference |
+|---|---|---|---|
+| Mutual TLS and tokens | 5.3 | 2.9 | Each byte is encrypted twice. The seal stays, because store nodes have certificates too |
+| Stored bytes | 7.7 | 2.6 | The store's SHA-256 of the ciphertext (0.8), its own seal (0.4), shards and their writes. The store nodes take 6.6 instead of 3 |
+| Chunks of 64 MiB | 5.5 | 2.8 | None known: the reads and requests were the same |
+| age files | 5.1 | 2.4 | |
+| Plain files in S3 | 4.4 | 2.2 | |
+| Plain files in a directory | 5.1 | 3.2 | It still had the gateway's SHA-256. The blocks of the provenance raised the read ratio to 1.56 |
+
+The target of 6 ms was missed. In the last profile the ciphers, SHA-256 and system calls alone take about 3.4 ms, because the cores share their units with other threads. Of the rest:
+
+- The check of each keyframe's first macroblocks takes 0.45 ms. Rebuilds now skip it. In the index pass it would also run for the GOPs that nobody plays.
+- Finding the samples in a page of 8,192 takes 0.2 ms, and the S3 client 0.15.
+- Not built: sending the stored ciphertext to the gateway, which saves the second seal of stored bytes, under 3% of that mode's total.
