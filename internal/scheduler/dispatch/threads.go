@@ -34,9 +34,14 @@ func (w *worker) countThreads() int {
 }
 
 // isReserved reports whether checked is one of a few multi-core workers, which get other must work only if no other worker can.
+// The single-core workers must have at least as many slots as they.
 func (p *workerPool) isReserved(checked *worker) bool {
-	return checked.CoreCount > 1 && len(p.multiCoreWorkers)*p.tuning.WorkersPerReserved <= len(p.workers)
+	return checked.canUseAllCores() &&
+		len(p.multiCoreWorkers)*max(p.tuning.WorkersPerReserved, checked.SlotCount+1) <= len(p.workers)
 }
+
+// canUseAllCores reports whether one encode can have a thread for each slot of w, and more than one.
+func (w *worker) canUseAllCores() bool { return w.CoreCount >= max(w.SlotCount, 2) }
 
 // findLargestWorker returns the multi-core worker that can give a must encode the most threads, or nil.
 func (p *workerPool) findLargestWorker() (best *worker) {
@@ -58,7 +63,11 @@ func (p *claimPlanner) estimateShortestSplit(owner *viewer, estimated *track, in
 
 // isWorthAllCores reports whether the cursor's must segment has a long wait in parts, and a shorter one on holder.
 func (p *claimPlanner) isWorthAllCores(first *cursor, holder *worker) bool {
-	if holder.CoreCount < 2 || holder.countThreads() < holder.CoreCount || first.track.id.Kind() != segment.KindVideo ||
+	// An exclusive claim blocks all slots of holder, so as many must remain for the must work of other viewers.
+	if !p.pool.isReserved(holder) && p.slotCount-p.mustSlotCount < 2*holder.SlotCount {
+		return false
+	}
+	if !holder.canUseAllCores() || holder.countThreads() < holder.CoreCount || first.track.id.Kind() != segment.KindVideo ||
 		!first.track.isUntried(first.index) || first.viewer.findTier(first.index) != demand.Must || first.viewer.session.isBulk() {
 		return false
 	}

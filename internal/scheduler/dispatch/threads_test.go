@@ -85,3 +85,61 @@ func TestEverySegmentOfAMustWindowIsSplitOnSixWorkers(t *testing.T) {
 	slices.SortFunc(parts, func(left, right claim.Claim) int { return int(left.ID - right.ID) })
 	requireClaims(t, "a:0 a:0 a:1 a:1 a:2 a:2", parts)
 }
+
+func TestNoClaimIsExclusiveIfThatIdlesCoresOrBlocksOtherViewers(t *testing.T) {
+	for name, test := range map[string]struct {
+		singleCoreCount dispatch.WorkerID
+		large           claim.Registration
+	}{
+		"the only worker":          {0, claim.Registration{SlotCount: 8, CoreCount: 8}},
+		"most slots of the pool":   {2, claim.Registration{SlotCount: 8, CoreCount: 8}},
+		"fewer threads than slots": {16, claim.Registration{SlotCount: 8, CoreCount: 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSchedulerHarness(t, dispatch.Config{})
+			for worker := range test.singleCoreCount {
+				h.reportSlots(worker, claim.IdleSlack)
+			}
+			h.sendReport(test.singleCoreCount, claim.Report{
+				Registration: &test.large, Slots: slices.Repeat(claim.Slots{claim.IdleSlack}, test.large.SlotCount),
+			})
+			h.advanceTime(claim.TickInterval, nil)
+			for id := demand.ID(1); id <= 2; id++ {
+				claims := h.stateDemand(id, newCostlyDemand(fmt.Sprint(id), 6))
+				require.NotEmpty(t, claims, "viewer %d", id)
+				require.False(t, slices.ContainsFunc(claims, func(granted claim.Claim) bool { return granted.IsExclusive }))
+			}
+		})
+	}
+}
+
+func TestAWorkerWithMostSlotsOfThePoolIsNotReserved(t *testing.T) {
+	const largeWorker = 2
+	h := newSchedulerHarness(t, dispatch.Config{})
+	for worker := range dispatch.WorkerID(largeWorker) {
+		h.reportSlots(worker, claim.IdleSlack)
+	}
+	h.sendReport(largeWorker, claim.Report{
+		Registration: &claim.Registration{SlotCount: 8, CoreCount: 8}, Slots: slices.Repeat(claim.Slots{claim.IdleSlack}, 8),
+	})
+	claims := h.stateDemand(1, newDemand("a", 0, 1))
+	require.NotEmpty(t, claims)
+	for _, granted := range claims {
+		require.EqualValues(t, largeWorker, h.holders[granted.ID])
+	}
+}
+
+func TestOnlyOneOfTwoMultiCoreWorkersGetsAnExclusiveClaim(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	for worker := range dispatch.WorkerID(2) {
+		h.sendReport(worker, claim.Report{
+			Registration: &claim.Registration{SlotCount: 4, CoreCount: 4}, Slots: slices.Repeat(claim.Slots{claim.IdleSlack}, 4),
+		})
+	}
+	for id := demand.ID(1); id <= 2; id++ {
+		h.advanceTime(claim.TickInterval, nil)
+		claims := h.stateDemand(id, newCostlyDemand(fmt.Sprint(id), 6))
+		require.NotEmpty(t, claims)
+		require.Equal(t, id == 1, claims[0].IsExclusive, "viewer %d", id)
+	}
+}
