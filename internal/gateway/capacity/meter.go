@@ -19,6 +19,10 @@ const (
 	saturationDelay = maxQueueDelay / 2
 	// The capacity is the mean rate of about capacitySpan such samples, in runs of at least minSaturatedCount.
 	capacitySpan, minSaturatedCount = 8, 2
+	// A time without ends in which minMissedCount operations would usually end is a pause.
+	minMissedCount = 5
+	// No operation is open during a pause of the gateway itself. Beyond maxOwnPause, that is taken for idle time.
+	maxOwnPause = 2 * time.Second
 	// confirmationDelay is the mean wait that shows that a load near the measured capacity is still near the true one.
 	confirmationDelay = 75 * time.Millisecond
 	// The base latency is the lowest mean of the last one or two basePeriods. A higher one than maxBaseLatency is a queue.
@@ -36,7 +40,8 @@ const (
 	// targetUtilization allows for seeks, and for the error of the measured capacity.
 	targetUtilization = 0.85
 	// Without further saturation, the assumed capacity grows with the cube of the time, and has doubled after doublingTime.
-	doublingTime = time.Minute
+	// A single saturation can be a temporary loss of capacity, so firstDoublingTime applies until there is a second one.
+	doublingTime, firstDoublingTime = time.Minute, 12 * time.Second
 	// minKnownUtilization is the lowest reported utilization from which the capacity can be extrapolated.
 	minKnownUtilization = 0.5
 
@@ -86,8 +91,14 @@ type Meter struct {
 	// capacity is in operations per second, or zero if the resource has not been saturated. It was last at its limit at saturatedAt.
 	capacity    average.Moving
 	saturatedAt time.Duration
+	// hasRecurred means that the latest run of saturated samples began within doublingTime of saturatedAt.
+	hasRecurred bool
 	// saturatedCount is the number of consecutive samples, up to the latest, whose wait exceeds saturationDelay.
 	saturatedCount int
+	// latestEnd is the time at which an operation last ended. Waits before recoveryEnd result from a pause of the resource.
+	latestEnd, recoveryEnd time.Duration
+	// ownDelay is the argument of SetOwnDelay.
+	ownDelay time.Duration
 }
 
 // Operation is a result of StartOperation.
@@ -123,6 +134,13 @@ func (m *Meter) EndOperation(operation Operation, isDone bool) {
 	}
 }
 
+// SetOwnDelay sets the time for which requests wait for the gateway's CPU before they start an operation.
+func (m *Meter) SetOwnDelay(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.ownDelay = delay
+}
+
 // addOperation counts an operation that another node has timed.
 func (m *Meter) addOperation(latency time.Duration) {
 	m.mutex.Lock()
@@ -139,10 +157,21 @@ func (m *Meter) wasSaturated() bool {
 
 func (m *Meter) recordEnd(now time.Duration, weight int, latency time.Duration) {
 	m.getTick(0).endedCount += weight
+	m.detectPause(now, weight, latency)
 	// The bound keeps a few very slow operations, as of one title or worker, from looking like a queue of all.
-	m.sampleLatency += time.Duration(weight) * min(latency, 2*m.getMaxLatency())
+	m.sampleLatency += time.Duration(weight) * min(latency+m.ownDelay, 2*m.getMaxLatency())
 	if m.sampleCount += weight; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
 		m.endSample(now)
+	}
+}
+
+// detectPause follows the end of an operation. A saturated resource keeps ending operations, whereas a paused one ends none.
+// The rate at which it then catches up follows the demand, and says nothing about its capacity.
+func (m *Meter) detectPause(now time.Duration, weight int, latency time.Duration) {
+	gap := min(now-m.latestEnd, max(latency, maxOwnPause))
+	missedCount := gap.Seconds() * computeMean(m.getRecentRates()) / float64(weight)
+	if m.latestEnd = now; gap > maxQueueDelay && missedCount >= minMissedCount && m.saturatedCount == 0 {
+		m.recoveryEnd = now + gap + minSaturatedCount*minSampleDuration
 	}
 }
 
@@ -157,7 +186,9 @@ func (m *Meter) endSample(now time.Duration) {
 	if m.baseLatencies[1] == 0 || latency < m.baseLatencies[1] {
 		m.baseLatencies[1] = max(latency, 1)
 	}
-	m.updateCapacity(now, latency-m.getBaseLatency())
+	if now >= m.recoveryEnd {
+		m.updateCapacity(now, latency-m.getBaseLatency())
+	}
 }
 
 // updateCapacity follows a sample whose operations have waited for delay. One saturated sample can be a pause of the resource.
@@ -171,6 +202,7 @@ func (m *Meter) updateCapacity(now, delay time.Duration) {
 			m.capacity = average.Moving{}
 		}
 		if m.saturatedCount == minSaturatedCount {
+			m.hasRecurred = m.capacity.Mean > 0
 			m.capacity.AddSample(m.rates[rateCount-2], capacitySpan)
 		}
 		m.capacity.AddSample(rate, capacitySpan)
@@ -273,6 +305,8 @@ func (m *Meter) computeStateLocked(utilization float64) State {
 	// A few viewers fit on any resource, so its load then has another cause, such as a scan.
 	case isExhausted && startedCount > minSampleCount:
 		return Full
+	case m.ownDelay > confirmationDelay && startedCount > minSampleCount:
+		return Queued
 	// By Little's law, no more operations are open than end within their latency. Newcomers may need none of their own.
 	case openCount >= max(endedCount, newcomerCount, initialWindow):
 		return Queued
@@ -283,8 +317,11 @@ func (m *Meter) computeStateLocked(utilization float64) State {
 
 // computeMaxRate returns the operations per second up to which newcomers start, or +Inf.
 func (m *Meter) computeMaxRate(now time.Duration, utilization float64) float64 {
-	maxRate := math.Inf(1)
-	if age := (now - m.saturatedAt).Seconds() / doublingTime.Seconds(); m.capacity.Mean > 0 {
+	maxRate, period := math.Inf(1), firstDoublingTime
+	if m.hasRecurred {
+		period = doublingTime
+	}
+	if age := (now - m.saturatedAt).Seconds() / period.Seconds(); m.capacity.Mean > 0 {
 		maxRate = targetUtilization * m.capacity.Mean * (1 + age*age*age)
 	}
 	if utilization > minKnownUtilization {

@@ -132,6 +132,54 @@ func TestAPauseOfTheResourceLeavesNoLimit(t *testing.T) {
 	}
 }
 
+// runOperations starts rate operations per second for period. Each ends after getLatency of the time since the call.
+func runOperations(meter *Meter, rate int, period time.Duration, getLatency func(elapsed time.Duration) time.Duration) {
+	for startTime := time.Now(); time.Since(startTime) < period; time.Sleep(time.Second / time.Duration(rate)) {
+		operation := meter.StartOperation()
+		time.AfterFunc(getLatency(time.Since(startTime)), func() { meter.EndOperation(operation, true) })
+	}
+}
+
+func getIdleLatency(time.Duration) time.Duration { return 50 * time.Millisecond }
+
+func TestASlowRecoveryFromAPauseLeavesNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter Meter
+		runOperations(&meter, 20, 15*time.Second, getIdleLatency)
+		// The resource stops for 2 s, and then serves twice the load.
+		runOperations(&meter, 20, 4*time.Second, func(elapsed time.Duration) time.Duration { return 2*time.Second - elapsed/2 })
+		runOperations(&meter, 30, 5*time.Second, getIdleLatency)
+		require.Equal(t, Free, meter.GetState(0))
+	})
+}
+
+func TestOnlyARepeatedSaturationLeavesALongLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter Meter
+		runOperations(&meter, 100, 15*time.Second, getIdleLatency)
+		for _, expected := range []State{Free, Full} {
+			runOperations(&meter, 100, 6*time.Second, func(elapsed time.Duration) time.Duration {
+				return 50*time.Millisecond + min(elapsed, 6*time.Second-elapsed)/3
+			})
+			runOperations(&meter, 100, 10*time.Second, getIdleLatency)
+			require.Equal(t, expected, meter.GetState(0))
+		}
+	})
+}
+
+func TestAWaitForTheGatewayLimitsTheLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter Meter
+		runOperations(&meter, 50, 3*time.Second, getIdleLatency)
+		meter.SetOwnDelay(time.Second)
+		require.Equal(t, Queued, meter.GetState(0))
+		runOperations(&meter, 50, 3*time.Second, getIdleLatency)
+		meter.SetOwnDelay(0)
+		runOperations(&meter, 50, 5*time.Second, getIdleLatency)
+		require.Equal(t, Full, meter.GetState(0), "the load is still that at which requests waited")
+	})
+}
+
 func TestReportedUtilizationLimitsTheLoadBeforeAnyQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var meter Meter

@@ -196,6 +196,7 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
+	t.Remuxes.SetOwnDelay(time.Duration(t.starts.cpuDelay.Mean * float64(time.Second)))
 	if t.starts.cpuDelay.Mean > pacingDelay.Seconds() {
 		t.starts.cpuLimitEnd = now + cpuLimitRetention
 	}
