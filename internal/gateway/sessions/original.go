@@ -29,7 +29,7 @@ func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (ret
 		state := capacity.Free
 		t.useGroup(nameHash, func(now time.Duration, g *Group) {
 			current := g.getSession(now, id)
-			if !current.mayRemux() && !t.takeRemoteSession(id) {
+			if !current.mayRemux() && !t.hasPlayedElsewhere(id) {
 				state = t.Remuxes.AdmitNewcomer(remuxLoad)
 			}
 			t.starts.mutex.Lock()

@@ -23,6 +23,12 @@ func (r *sessionRecords) addRecord(hash demand.ID) {
 	r.current[hash] = struct{}{}
 }
 
+func (r *sessionRecords) hasRecord(hash demand.ID) bool {
+	_, isCurrent := r.current[hash]
+	_, isPrevious := r.previous[hash]
+	return isCurrent || isPrevious
+}
+
 // removeRecord reports whether hash had a record.
 func (r *sessionRecords) removeRecord(hash demand.ID) bool {
 	previousCount := len(r.current) + len(r.previous)

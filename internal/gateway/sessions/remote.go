@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/capacity"
 )
 
 const (
@@ -29,6 +30,9 @@ func (t *Table) announceSessions(now time.Duration, g *Group) {
 		if now >= current.nextAnnouncementAt && current.HasPlayed() && !current.isDeleted {
 			current.nextAnnouncementAt = now + announcementInterval
 			t.AnnounceSession(current.id.ComputeHash())
+			if current.id.Scope != "" {
+				t.AnnounceSession(ID{Name: current.id.Name}.ComputeHash()) // ScheduleRetry knows only the name.
+			}
 		}
 	}
 }
@@ -43,10 +47,15 @@ func (t *Table) AddRemoteSessions(hashes []uint64) {
 	}
 }
 
-// takeRemoteSession reports whether session id has played on another gateway, and removes that record.
-func (t *Table) takeRemoteSession(id ID) bool {
+// hasPlayedElsewhere reports whether session id has played on another gateway.
+func (t *Table) hasPlayedElsewhere(id ID) bool {
 	t.remote.mutex.Lock()
 	defer t.remote.mutex.Unlock()
 	t.remote.records.expireRecords(time.Since(t.createdAt), remoteRetention, maxRemoteCount)
-	return t.remote.records.removeRecord(id.ComputeHash())
+	return t.remote.records.hasRecord(id.ComputeHash())
+}
+
+// mayMoveHere reports whether session id starts whatever the CPU delay. A full link is different: it causes no suspension.
+func (t *Table) mayMoveHere(id ID) bool {
+	return t.hasPlayedElsewhere(id) && t.Egress.GetState(0) != capacity.Full
 }

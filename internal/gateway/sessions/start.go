@@ -132,11 +132,11 @@ func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostp
 	return l.addGrantLocked(now, nameHash), 0
 }
 
-// restoreGrant returns a grant whatever the capacity. Its session has played before, so it is not recent.
-func (l *startLimiter) restoreGrant(nameHash uint64) *startGrant {
+// restoreGrant returns a grant whatever the capacity, for a session that has played before.
+func (l *startLimiter) restoreGrant(grantedAt time.Duration, nameHash uint64) *startGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.addGrantLocked(0, nameHash)
+	return l.addGrantLocked(grantedAt, nameHash)
 }
 
 func (l *startLimiter) addGrantLocked(grantedAt time.Duration, nameHash uint64) *startGrant {
@@ -235,7 +235,12 @@ func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 		t.useGroup(nameHash, func(now time.Duration, g *Group) {
 			current := g.findSession(id)
 			if current != nil && current.isResuming {
-				current.grant, current.isResuming = t.starts.restoreGrant(nameHash), false
+				current.grant, current.isResuming = t.starts.restoreGrant(0, nameHash), false
+			} else if (current == nil || current.grant == nil) && t.mayMoveHere(id) {
+				// The grant is recent, so it yields to the gateway's own sessions in turnQueue and in a suspension.
+				current = g.getSession(now, id)
+				current.grant = t.starts.restoreGrant(now, nameHash)
+				g.setDeleted(current, false)
 			}
 			if isStarted = current != nil && current.grant.isValid(); isStarted {
 				return
@@ -270,6 +275,9 @@ func (t *Table) HasStartedSession(name string) bool {
 
 // ScheduleRetry returns the retryDelay of StartSession if that would refuse a session called name in any scope, and otherwise 0.
 func (t *Table) ScheduleRetry(name string) time.Duration {
+	if t.mayMoveHere(ID{Name: name}) {
+		return 0
+	}
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	nameHash := maphash.String(t.seed, name)
