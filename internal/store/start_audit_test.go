@@ -41,6 +41,20 @@ func (n *testNode) restartAndVerify() (hasScanned bool) {
 	return n.getCounter(auditedEntriesMetric) > 0
 }
 
+// truncateFilesAndInterruptRepair stops the node once it has deleted a truncated file as empty, before the repair is complete.
+func truncateFilesAndInterruptRepair(t *testing.T, n *testNode) {
+	stopNodes(n)
+	paths, repairRate := n.listShardFiles(), n.config.RepairBytesPerSecond
+	for _, path := range paths {
+		require.NoError(t, os.Truncate(path, 10))
+	}
+	n.config.RepairBytesPerSecond = 1
+	startNodes(n)
+	n.cluster.waitUntil(func() bool { return !slices.Contains(n.listShardFiles(), paths[0]) }, "the file is deleted")
+	stopNodes(n)
+	n.config.RepairBytesPerSecond = repairRate
+}
+
 func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -64,20 +78,7 @@ func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
 			stopNodes(n)
 			require.NoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, store.ShardDirectoryName)))
 		}},
-		"truncated file is deleted by a start that cannot repair it": {
-			expectsScan: true, restoredCount: 1, change: func(t *testing.T, n *testNode) {
-				stopNodes(n)
-				paths, repairRate := n.listShardFiles(), n.config.RepairBytesPerSecond
-				for _, path := range paths {
-					require.NoError(t, os.Truncate(path, 10))
-				}
-				n.config.RepairBytesPerSecond = 1
-				startNodes(n)
-				n.cluster.waitUntil(func() bool { return !slices.Contains(n.listShardFiles(), paths[0]) }, "the file is deleted")
-				stopNodes(n)
-				n.config.RepairBytesPerSecond = repairRate
-			},
-		},
+		"truncated file and an interrupted repair": {expectsScan: true, restoredCount: 1, change: truncateFilesAndInterruptRepair},
 		"damaged record": {expectsScan: true, change: func(t *testing.T, n *testNode) {
 			stopNodes(n)
 			record, err := os.ReadFile(n.getAuditRecordPath())
