@@ -57,7 +57,7 @@ func TestAFastViewerKeepsItsAdmissionThroughAShortPause(t *testing.T) {
 
 func TestAFastViewerKeepsItsAdmissionThroughALongPause(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectExcess(t, "the rebuffer ratio after the pause", simulatePauseOfFastViewers(t, 45).RebufferRatio, 0.01, 0.24)
+	knownbug.ExpectExcess(t, "the rebuffer ratio after the pause", simulatePauseOfFastViewers(t, 45).RebufferRatio, 0.01, 0.15)
 }
 
 // simulatePauseOfFastViewers scores four viewers at rate 2, who pause for pauseSeconds while newcomers wait.

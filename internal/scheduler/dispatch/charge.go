@@ -78,10 +78,11 @@ func (t *sessionTable) updateCharge(charged *session) {
 	t.ledger.SetCharge(charged.account, charge)
 }
 
-// estimatePossibleLoad allows for an expensive title, and for the end of a pause of up to chargeHorizon.
+// estimatePossibleLoad allows for an expensive title, and for the end of a pause.
 func (t *sessionTable) estimatePossibleLoad(queued *cursor, load ledger.Load) ledger.Load {
-	if queued.viewer.Rate == 0 && t.now-queued.viewer.playedAt > chargeHorizon {
-		return ledger.Load{}
+	if pause := t.now - queued.viewer.playedAt; queued.viewer.Rate == 0 && pause > chargeHorizon {
+		// The longer a pause has lasted, the less likely it ends within chargeHorizon.
+		return load.Scale(float64(chargeHorizon) / float64(chargeHorizon+pause))
 	}
 	load = load.Scale(queued.viewer.getResumptionFactor(t.now))
 	// Cheap encodes end first, so the estimates are too low during a burst of arrivals.
