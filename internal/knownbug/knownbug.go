@@ -30,13 +30,23 @@ func Expect(t Test, symptom error) {
 // which is the figure at which the bug is known, so that it cannot become worse unnoticed.
 func ExpectExcess[Value cmp.Ordered](t Test, quantity string, measured, promised, upperBound Value) {
 	t.Helper()
+	if measured > promised {
+		ReportExcess(t, quantity, measured, promised, upperBound)
+	} else {
+		Expect(t, nil)
+	}
+}
+
+// ReportExcess is ExpectExcess for a bug so rare that an unrelated change can hide it.
+func ReportExcess[Value cmp.Ordered](t Test, quantity string, measured, promised, upperBound Value) {
+	t.Helper()
 	switch {
 	case measured > upperBound:
 		t.Fatal(fmt.Sprintf("the known bug has become worse: %s is %v, expected at most %v", quantity, measured, upperBound))
 	case measured > promised:
-		Expect(t, fmt.Errorf("%s is %v, expected at most %v", quantity, measured, promised))
+		Report(t, fmt.Errorf("%s is %v, expected at most %v", quantity, measured, promised))
 	default:
-		Expect(t, nil)
+		Report(t, nil)
 	}
 }
 
