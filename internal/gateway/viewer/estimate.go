@@ -16,7 +16,7 @@ const (
 	soonSegmentCount = 8
 	// A player that reports no rate can play at the highest candidate rate. Its request ranks at
 	// most fastPlayheadMargin behind that playhead, which keeps it outside the must window.
-	fastPlayheadMargin = 5 * time.Second
+	fastPlayheadMargin = 6 * time.Second
 	// audioLeadCount keeps the ready audio ahead of the video. Shaka survives a refusal of video, but not of audio.
 	audioLeadCount = 5
 	// maxHeldAtSeek is the most requests of one track kind that a player has open when it seeks.

@@ -134,5 +134,5 @@ func TestAPrefetchStatesARunAndRanksAsAtTheHighestRate(t *testing.T) {
 	}
 	f.requestMissing(30, "")
 	require.Equal(t, []uint32{30, 31, 32, 33, 34, 35, 36, 37}, f.listIndexes(demand.Soon))
-	require.InDelta(t, 55, f.getVideoEstimate().Position.Seconds(), 1, "at rate 2 the buffer is empty")
+	require.InDelta(t, 54, f.getVideoEstimate().Position.Seconds(), 1, "at rate 2 the buffer is empty")
 }

@@ -116,16 +116,6 @@ func (m *costModel) scaleWork(work float64, estimated *track, holder *worker) ti
 	return time.Duration(work * m.costs[findProfile(estimated.id)].Mean * titleFactor * holder.getCostFactor())
 }
 
-// computeInitialMargin returns the factor that keeps the estimates for an untimed title near initialVideoCost
-// until titleSpan encodes have been timed, because the first ones to finish are the cheapest.
-func (m *costModel) computeInitialMargin(estimated *track) float64 {
-	learned := m.costs[findProfile(estimated.id)]
-	if estimated.hasCostSample() || learned.SampleCount >= titleSpan {
-		return 1
-	}
-	return 1 + max(float64(initialVideoCost)/learned.Mean-1, 0)*(1-float64(learned.SampleCount)/titleSpan)
-}
-
 // getUnitCost returns the nanoseconds for one unit of video work, over all renditions.
 func (m *costModel) getUnitCost() float64 { return m.costs[segment.KindVideo].Mean }
 

@@ -34,10 +34,6 @@ func (t *leaseTable) checkWorkers() {
 			if held.Track == segment.TrackManifest && held.Tier == demand.Must {
 				t.probeCount++
 			}
-			// The later segments of a run that overruns may need a claim of their own.
-			if held.nextIndex+1 < held.Segments.End && t.now-held.progressedAt > held.Cost && held.dueAt < t.now {
-				t.titles.scheduleRescan(held.track.title, t.now)
-			}
 			t.costs.recordOverrun(t.now, held)
 			if t.isOverdue(held) {
 				overdueLeases = append(overdueLeases, held)

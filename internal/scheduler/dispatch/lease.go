@@ -265,31 +265,19 @@ func (t *leaseTable) expediteLease(held *lease, urgent *cursor, index uint32) {
 
 // isNewClaimFaster reports whether held would miss the wait target for the segment of needed, and a new claim would do better.
 func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
-	timeLeft := max(needed.entersAt-t.now, 0)
-	if timeLeft > demand.MustHorizon || !held.Part.IsWhole() || held.isHeld {
+	if needed.entersAt-t.now > demand.MustHorizon || !held.Part.IsWhole() || held.isHeld {
 		return false
 	}
-	remaining := t.estimateRemainingCost(held, needed.index)
 	if needed.index > held.nextIndex {
+		remaining := t.estimateRemainingCost(held, needed.index)
 		if held.Tier != demand.Must {
 			remaining += min(t.now-held.progressedAt, held.Cost) // It may have been suspended all that time.
-			if t.planner.isBurst() && t.now-held.progressedAt > held.Cost {
-				remaining -= t.planner.getQueueSlack() // It resumes no sooner than a new claim starts.
-			}
 		}
 		return t.planner.isWorthRestart(needed, remaining)
 	}
 	// In a burst, a look-ahead claim that has not been promoted is suspended, with unknown progress.
-	if held.Tier != demand.Must && held.dueAt > t.now && t.planner.isBurst() && needed.entersAt < t.now &&
-		held.Cost > t.planner.buildPenalty(&needed).timelyCost {
-		return t.planner.planPartition(&needed, nil, 1).count > 1
-	}
-	// A must claim could have been split. If two viewers' plans differed, it would be cancelled and repeated without end.
-	if remaining-timeLeft <= t.planner.waitTarget || held.Tier == demand.Must {
-		return false
-	}
-	planned := t.planner.planPartition(&needed, nil, 1)
-	return planned.count > 1 && planned.longestCost+t.tuning.OverdueMargin < remaining
+	return held.Tier != demand.Must && held.dueAt > t.now && t.planner.isBurst() && needed.entersAt < t.now &&
+		held.Cost > t.planner.buildPenalty(&needed).timelyCost && t.planner.planPartition(&needed, nil, 1).count > 1
 }
 
 // cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.

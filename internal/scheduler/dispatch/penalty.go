@@ -35,8 +35,8 @@ func (p *claimPlanner) updateWaitWeight(slack time.Duration) {
 	// Each probe announces the must window of a play.
 	mustSlots := float64(p.mustSlotCount) + tuned.SlotsPerProbe*float64(p.probeCount*p.ledger.CountSchedulers())
 	excess := min(mustSlots/float64(p.slotCount+tuned.SeekSlotCount), 1) - tuned.UsualMustShare
-	spareRatio := min(math.Pow(float64(tuned.MinWaitTarget)/float64(p.waitTarget), 3), math.Exp(-tuned.MustShareSlope*excess))
-	p.waitWeight = max(tuned.MinWaitWeight, tuned.IdleWaitWeight*spareRatio)
+	p.waitWeight = min(max(tuned.IdleWaitWeight*math.Exp(-tuned.MustShareSlope*excess), tuned.FullWaitWeight),
+		tuned.IdleWaitWeight*math.Pow(float64(tuned.MinWaitTarget)/float64(p.waitTarget), 3))
 }
 
 func (p *claimPlanner) getQueueSlack() time.Duration { return time.Duration(p.queueSlack.Mean) }
@@ -63,8 +63,7 @@ func (w waitPenalty) compute(cost time.Duration) float64 {
 
 func (p *claimPlanner) buildPenalty(waiting *cursor) waitPenalty {
 	untilEntry, unitCost := waiting.entersAt-p.now, p.costs.getUnitCost()
-	penalty := waitPenalty{weight: p.waitWeight}
-	penalty.costMargin = failpoint.ChooseValue(failpoint.EagerSplits, p.costs.computeInitialMargin(waiting.track), 100)
+	penalty := waitPenalty{weight: p.waitWeight, costMargin: failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)}
 	// A straggler also loses a share of the time before the wait starts.
 	penalty.timeLeft = p.computeTimeLeft(waiting) - time.Duration((1-1/p.tuning.MaxStragglerRatio)*float64(max(untilEntry, 0)))
 	// Interrupted segments and protected seeks are few, so they are split as in an idle cluster.

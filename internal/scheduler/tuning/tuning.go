@@ -49,8 +49,8 @@ type Tuning struct {
 	WaitTargetSlope float64
 	// QueueSlackPeriod is the time constant of the mean slack of the queue.
 	QueueSlackPeriod time.Duration
-	// A wait of 1 s is worth IdleWaitWeight seconds of CPU time in an idle cluster, and MinWaitWeight in a full one.
-	IdleWaitWeight, MinWaitWeight float64
+	// A wait of 1 s is worth IdleWaitWeight seconds of CPU time in an idle cluster, and FullWaitWeight in a full one that does not lag.
+	IdleWaitWeight, FullWaitWeight float64
 	// One encode in a hundred takes twice its estimate. OverrunWeight is the CPU time that it is worth
 	// to remove a unit of cost that would then be late, down to UsualCostRatio times that of a 720p segment.
 	OverrunWeight, UsualCostRatio float64
@@ -179,9 +179,9 @@ func NewDefault() *Tuning {
 		SlackPerSegment: 3 * time.Second, AmortizedRunLength: 5, MinLookAheadRunLength: 3,
 		MinAccumulationSlack: 25 * time.Second, AccumulatedRunLength: 10,
 
-		MinWaitTarget: 700 * ms, UsualLag: 200 * ms, WaitTargetSlope: 1.4, QueueSlackPeriod: time.Second,
-		IdleWaitWeight: 1.2, MinWaitWeight: 0.008, OverrunWeight: 0.4, UsualCostRatio: 1.3,
-		UsualMustShare: 0.36, MustShareSlope: 13, SlotsPerProbe: 4, SeekSlotCount: 12,
+		MinWaitTarget: 700 * ms, UsualLag: 250 * ms, WaitTargetSlope: 2, QueueSlackPeriod: time.Second,
+		IdleWaitWeight: 1.4, FullWaitWeight: 0.025, OverrunWeight: 0.2, UsualCostRatio: 1.3,
+		UsualMustShare: 0.35, MustShareSlope: 13, SlotsPerProbe: 4, SeekSlotCount: 12,
 		MaxStragglerRatio: 1.6, StragglerHorizon: 5500 * ms,
 
 		PreemptionDelay: 150 * ms, LongPrerollWait: time.Second, CostlyPartCost: 2 * time.Second, WorkersPerReserved: 3,
