@@ -77,6 +77,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [saturation](saturation.md) | Admission when the store, a gateway or a scheduler is scarce |
 | [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
 | [scans-and-index-claims](scans-and-index-claims.md) | Scans and index passes as claims |
+| [scheduler-ablation](scheduler-ablation.md) | The scheduler's constants, bounds for its known bugs, and the effect of each rule |
 | [scheduler-throughput](scheduler-throughput.md) | Scheduler throughput |
 | [scheduling-design](scheduling-design.md) | Scheduling and leases: the design against the prior art |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy: what each idea gains |
@@ -91,6 +92,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [source-range-reads](source-range-reads.md) | Range reads of encrypted sources |
 | [source-read-ratio](source-read-ratio.md) | Source bytes read, against 97a6821 |
 | [split-encodes](split-encodes.md) | Splitting urgent segments across workers |
+| [split-planner](split-planner.md) | Late arrivals, the planner of splits, and reserved multi-core workers |
 | [start-audit](start-audit.md) | A start audits only what changed, and repairs use the spare capacity |
 | [stock-players](stock-players.md) | Estimating the playhead of a stock player |
 | [store](store.md) | The store: who writes the shards, and how they are found |

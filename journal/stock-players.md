@@ -239,3 +239,26 @@ p99 is the maximum.
 | demand API | 2.042 s | 0.020 and 0.025% in two runs | 0.026% |
 | stock with CMCD | 2.045 s | **0.120% (miss)** | 0.062% |
 | stock | 2.036 s | **0.919% (miss)** | **0.780% (miss)** |
+
+## Runs, with the costs of real video
+
+All figures above use the fake encoder, whose segments need no pre-roll. With the reference archive, the simulator first showed 17% rebuffering, also with CMCD.
+That was its own fault: calibrated titles listed no track, so the gateway ignored their requests. The true figure was 3.9%, and had two causes.
+
+1. The soon window had one segment, so each segment paid its own pre-roll.
+2. A longer window alone gained little, because **the scheduler cancelled most runs**: 1,950 in a trace, against 443 with the demand API. A player receives a
+   segment, and moves its window, before the worker has reported that segment. The run then looked unneeded.
+
+Rebuffering on `scatter`, 100 workers, 2 seeds, cumulative:
+
+| Change | 0.89 | 0.7 | 0.89 with CMCD | 0.89, fake encoder |
+|---|---|---|---|---|
+| None | 3.90% | Not run | 0.22% | 2.86% |
+| A soon window of 3 or 4 segments | 3.57% | 1.48% | 0.12% | 2.93% |
+| A run is kept if its next segment is needed | 2.34% | 0.51% | 0.09% | 2.92% |
+| A window of 12, and a request ranks at most 6 s behind a playhead at rate 2 | 1.92% | 0.25% | 0.16% | 2.86% |
+
+The chosen window has 8 segments: 3.28 to 1.45% at 0.89, and 1.45 to 0.18% at 0.7, on three other seeds. Stating a rate of 1.5 or 2 instead raised the charges,
+so newcomers waited for up to 77 s. Without the rate filter, rebuffering was 3 to 20% higher, so it stays.
+
+**The target of 0.2% is still missed at 0.89.** The bound above applies: the workers can deliver about 1.4 s of media per second to each viewer, and one viewer in 20 needs 2.
