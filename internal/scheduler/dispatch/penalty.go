@@ -66,18 +66,18 @@ func (p *claimPlanner) buildPenalty(waiting *cursor) waitPenalty {
 	penalty := waitPenalty{weight: p.waitWeight, costMargin: failpoint.ChooseValue(failpoint.EagerSplits, 1.0, 100)}
 	// A straggler also loses a share of the time before the wait starts.
 	penalty.timeLeft = p.computeTimeLeft(waiting) - time.Duration((1-1/p.tuning.MaxStragglerRatio)*float64(max(untilEntry, 0)))
+	timelyCost := time.Duration(float64(untilEntry+demand.MustDeadline) / p.tuning.MaxStragglerRatio)
 	// Interrupted segments and protected seeks are few, so they are split as in an idle cluster.
 	switch {
 	case p.isInterrupted(waiting):
-		penalty.weight, penalty.timeLeft = p.tuning.IdleWaitWeight, untilEntry
+		penalty.weight, penalty.latenessWeight, penalty.timelyCost = p.tuning.IdleWaitWeight, p.tuning.InterruptionWeight, timelyCost
 	case waiting.isProtectedSeek():
 		penalty.weight = p.tuning.IdleWaitWeight
 	case p.isInitialBurst():
 		penalty.weight = 0
 	// Only cost above the usual counts as lateness, because the parts of all segments would overload a lagging cluster.
 	case p.isBurst() && p.isCalibrated() && untilEntry < 0:
-		penalty.latenessWeight = 1
-		penalty.timelyCost = time.Duration(max(float64(untilEntry+demand.MustDeadline)/p.tuning.MaxStragglerRatio, unitCost))
+		penalty.latenessWeight, penalty.timelyCost = 1, max(timelyCost, time.Duration(unitCost))
 	case !p.ledger.IsOverloaded() && !p.ledger.IsNearCapacity():
 		penalty.latenessWeight = p.tuning.OverrunWeight
 		penalty.timelyCost = max((max(untilEntry, 0)+demand.MustDeadline)/2, time.Duration(p.tuning.UsualCostRatio*unitCost))

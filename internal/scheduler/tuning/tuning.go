@@ -54,6 +54,8 @@ type Tuning struct {
 	// One encode in a hundred takes twice its estimate. OverrunWeight is the CPU time that it is worth
 	// to remove a unit of cost that would then be late, down to UsualCostRatio times that of a 720p segment.
 	OverrunWeight, UsualCostRatio float64
+	// InterruptionWeight is the same for a segment whose worker was lost, which has only the rest of its deadline.
+	InterruptionWeight float64
 	// The weight falls exponentially with the share of the slots that must work needs, above UsualMustShare. Each
 	// probe counts as SlotsPerProbe. SeekSlotCount further slots keep one seek from lowering it in a small cluster.
 	UsualMustShare, MustShareSlope, SlotsPerProbe float64
@@ -180,7 +182,7 @@ func NewDefault() *Tuning {
 		MinAccumulationSlack: 25 * time.Second, AccumulatedRunLength: 10,
 
 		MinWaitTarget: 700 * ms, UsualLag: 250 * ms, WaitTargetSlope: 2, QueueSlackPeriod: time.Second,
-		IdleWaitWeight: 1.4, FullWaitWeight: 0.025, OverrunWeight: 0.2, UsualCostRatio: 1.3,
+		IdleWaitWeight: 1.4, FullWaitWeight: 0.025, OverrunWeight: 0.2, UsualCostRatio: 1.3, InterruptionWeight: 16,
 		UsualMustShare: 0.35, MustShareSlope: 13, SlotsPerProbe: 4, SeekSlotCount: 12,
 		MaxStragglerRatio: 1.6, StragglerHorizon: 5500 * ms,
 
