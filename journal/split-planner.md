@@ -67,4 +67,18 @@ it pulls in a full cluster. Forbidding that gained another 4%, but a worker does
 
 ## Result
 
-RESULTS
+Seeds from 5001, which were used for nothing else. The old policy is that of 30b67723. Late waits are summed over the runs: first 15 s + later.
+
+| Workload | Runs | Old p99, late | New p99, late |
+|---|---|---|---|
+| `scatter` at 0.89 | 8 | 2.37 s, 93 + 14 | 2.24 s, 48 + 8 |
+| `browse` at 0.89 | 8 | 2.46 s, 31 + 45 | 2.41 s, 25 + 23 |
+| `scatter`, 5% of the workers paused for 30 s | 8 | 2.35 s, 93 + 13 | 2.24 s, 48 + 8 |
+| `scatter` on 26 workers, 2 schedulers | 8 | 2.73 s, 67 + 15 | 2.70 s, 38 + 14 |
+| `storm` on 50 workers | 4 | 2.63 s, 43 + 7 | 2.43 s, 26 + 3 |
+| `scatter` at 0.7 on 29 workers, with kills and pauses | 8 | 2.61 s, 11 + 11 | 2.77 s, 9 + 12 |
+| `scatter`, with 16 of the 100 slots on four large workers | 8 | Not run | 2.35 s, 85 + 28 |
+
+`scatter` and `browse` also have 25 and 19% fewer cold waits, because look-ahead is late less often. `arrivals` at 1.5 on 20 workers rebuffers 0.40% instead of 0.44%.
+
+**Large workers do not help the reference archive at 0.89**: the same cores as single workers do better. They are for sources whose pre-roll exceeds the deadline.

@@ -49,7 +49,8 @@ type Tuning struct {
 	WaitTargetSlope float64
 	// QueueSlackPeriod is the time constant of the mean slack of the queue.
 	QueueSlackPeriod time.Duration
-	// A wait of 1 s is worth IdleWaitWeight seconds of CPU time in an idle cluster, and FullWaitWeight in a full one that does not lag.
+	// A wait of 1 s is worth IdleWaitWeight seconds of CPU time in an idle cluster,
+	// and FullWaitWeight in a full one that does not lag.
 	IdleWaitWeight, FullWaitWeight float64
 	// One encode in a hundred takes twice its estimate. OverrunWeight is the CPU time that it is worth
 	// to remove a unit of cost that would then be late, down to UsualCostRatio times that of a 720p segment.
