@@ -38,14 +38,20 @@ func (o *Originals) fetchOrReplace(
 	if err != nil {
 		return nil, err
 	}
-	if err := readiness.WaitUntilReady(ctx, key, func() {
+	withdraw := func() {}
+	err = readiness.WaitUntilReady(ctx, key, func() {
 		start, end := timeline.GetStart(key.Index), timeline.GetStart(key.Index+1)
-		withdraw := o.config.StateDemand(buildReplacementDemand(title, key, end-start, lead))
-		context.AfterFunc(ctx, func() { time.AfterFunc(replacementRetention, withdraw) })
+		withdraw = o.config.StateDemand(buildReplacementDemand(title, key, end-start, lead))
 		if lead == 0 && end < timeline.End {
 			o.prefetchInterval(title, key.Track, manifest, viewer.Interval{Start: end, End: end + replacementLookahead}, start)
 		}
-	}); err != nil {
+	})
+	if ctx.Err() != nil {
+		time.AfterFunc(replacementRetention, withdraw)
+	} else {
+		withdraw() // After a failure, a retry of the claim would encode a segment whose source has been repaired.
+	}
+	if err != nil {
 		return nil, err
 	}
 	return readiness.FetchCopied(ctx, request)

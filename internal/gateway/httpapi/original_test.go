@@ -18,6 +18,7 @@ import (
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
@@ -27,8 +28,8 @@ import (
 
 // fakeWorkers builds formatSegmentBody in a second.
 type fakeWorkers struct {
-	remuxCount, probeCount atomic.Int64
-	isUnreachable          bool
+	remuxCount, probeCount     atomic.Int64
+	isUnreachable, needsEncode bool
 	// loseRace, if set, runs instead of a publish.
 	loseRace func()
 }
@@ -40,7 +41,9 @@ func (w *fakeWorkers) HasReachableWorker() bool { return !w.isUnreachable }
 func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _ time.Duration) (workerclient.Result, error) {
 	w.remuxCount.Add(1)
 	time.Sleep(time.Second)
-	if w.loseRace != nil {
+	if w.needsEncode {
+		return workerclient.Result{}, media.ErrNeedsEncode
+	} else if w.loseRace != nil {
 		w.loseRace()
 	}
 	data := []byte(formatSegmentBody(request.GetIndex()))
@@ -87,6 +90,29 @@ func TestDemandForAnOriginalIsAcceptedUnderOverload(t *testing.T) {
 		require.Equal(h, 111, decodeResponse[client.Title](h, h.sendGet(filmURL)).Original.SegmentCount)
 		h.requireProblem(h.sendGet(formatFilmURL("original/111.m4s")), http.StatusNotFound, codeSegmentNotFound)
 	})
+}
+
+func TestDemandForAReplacementOutlastsATimeoutButNotAFailure(t *testing.T) {
+	for _, hasFailed := range []bool{false, true} {
+		runTest(t, func(h *harness) {
+			h.addOriginal()
+			h.workers.needsEncode = true
+			const lastIndex = 110 // No prefetch follows it.
+			waitForResponse := h.startHeldGet(formatFilmURL(fmt.Sprintf("original/%d.m4s", lastIndex)))
+			time.Sleep(2 * time.Second)
+			require.Equal(h, segment.TrackOriginal, h.requireOneDemand().Tracks[0])
+			if hasFailed {
+				h.View.FailFetch(film.Key(segment.TrackOriginal, lastIndex), problem.Errorf(problem.SourceDamaged, "chunk 3 is damaged"))
+				h.requireProblem(waitForResponse(), http.StatusUnprocessableEntity, problem.SourceDamaged)
+			} else {
+				h.requireProblem(waitForResponse(), http.StatusServiceUnavailable, problem.Busy)
+			}
+			time.Sleep(time.Second)
+			require.Equal(h, hasFailed, len(h.schedulers.listDemands()) == 0)
+			time.Sleep(10 * time.Second)
+			require.Empty(h, h.schedulers.listDemands())
+		})
+	}
 }
 
 func TestOnlyTheCommittedVersionOfACopiedSegmentIsSent(t *testing.T) {
