@@ -12,6 +12,7 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
@@ -202,6 +203,27 @@ func TestSegmentThatNoEncodeCanReplaceEndsTheCopy(t *testing.T) {
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 	require.NotErrorIs(t, err, segment.ErrSuperseded)
 	require.NotErrorIs(t, err, media.ErrNeedsEncode)
+}
+
+func TestGainedOriginalWithAnOpenGOPKeepsTheStoredVersion(t *testing.T) {
+	t.Parallel()
+	generatePart := func(options string) string {
+		return writeTemporaryFile(t, "part.mp4", generateFile(t, "mp4",
+			"-f lavfi -i testsrc2=s=320x240:r=25:d=3.2,noise=alls=60:allf=t -qp 12 %s%s", hevcEncoder, options))
+	}
+	closed, open := "file "+generatePart("")+"\n", "file "+generatePart(":open-gop=1")+"\n"
+	list := writeTemporaryFile(t, "list", []byte(closed+open+strings.Repeat(closed, 6)))
+	title := probeTitle(t, generateFile(t, "mkv", "-f concat -safe 0 -i %s -c copy", list))
+	require.Greater(t, len(title.file.data), remux.MaxFullyInspectedBytes)
+	title.encoder.copyLimits = remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond}
+	var err error
+	title.Probe, err = title.reprobeSource(t)
+	require.NoError(t, err)
+	require.NotNil(t, title.Manifest.FindTrack(segment.TrackOriginal), title.Manifest.Original.Refusals)
+	if _, err = title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 3, 4)); err != nil {
+		require.ErrorIs(t, err, segment.ErrSuperseded)
+	}
+	knownbug.Expect(t, err)
 }
 
 func TestRenditionsAreAlignedWithLongGOPsOfVP9(t *testing.T) {

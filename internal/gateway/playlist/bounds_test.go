@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -144,4 +145,14 @@ func TestDefaultEncodesServeThePlayersThatGetNoOriginal(t *testing.T) {
 		testCase.editOriginal(&manifest.Original)
 		assert.Equal(t, testCase.expected, fmt.Sprint(ListDefaultEncodes(manifest)), name)
 	}
+}
+
+func TestFallbackOfALongGOPOriginalNeedsOneEncodeForASeek(t *testing.T) {
+	manifest := newLadderManifest()
+	manifest.Duration, manifest.Original.HasAlignedRenditions, manifest.Original.Tracks[0].Codec = 10*time.Second, true, "hvc1"
+	encodeCount := 1
+	if listBoundedVariants(manifest, SelectDefault, Bounds{})[1].Track != segment.Track360p {
+		encodeCount = int(manifest.GetTimeline(&manifest.Original.Tracks[0]).FindLongestDuration() / segment.Duration)
+	}
+	knownbug.ExpectExcess(t, "the number of encodes in the first fallback segment", encodeCount, 1, 5)
 }
