@@ -36,7 +36,7 @@ The renditions are aligned, so one segment is five encodes. Renditions on the gr
 whether a script will decode the original. `encoded.m3u8` is on the grid, and ffmpeg's user agent got those renditions.
 
 **A gained HEVC original can cost a stored version.** One open GOP in the middle of a Matroska file superseded a version of c36299b. Its stored URLs kept their bytes, but missing ones
-answered 410. MP4 is not affected, because its index shows the GOP. Gaining no such original would prevent it, at the cost of an encode for every viewer of every stored HEVC title.
+answered 410. In MP4 the probe found that GOP, and refused the original. Gaining no such original would prevent it, at the cost of an encode for every viewer of every stored HEVC title.
 
 ## Not tested
 
