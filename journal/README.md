@@ -52,6 +52,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [original-codecs](original-codecs.md) | Originals of more codecs, slides and MPEG-TS, and their fallback |
 | [original-replacements](original-replacements.md) | Originals that cannot all be copied |
 | [originals](originals.md) | Originals |
+| [originals-test](originals-test.md) | An independent test of pairs and the new originals |
 | [paired-segments](paired-segments.md) | One call and one commit for a GOP and its audio |
 | [s3-client](s3-client.md) | Retry budget, polls, changed ETags and instance roles |
 | [originals-benchmark](originals-benchmark.md) | The benchmark of originals |

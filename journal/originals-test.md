@@ -8,6 +8,7 @@ The tester is a model that wrote none of this code. All runs used real processes
 |---|---|
 | 16 titles: H.264, HEVC, VP9, AV1, Opus, surround AAC, slides, indexed MPEG-TS, two audio tracks, GOPs of 1 to 300 frames, late, short and interrupted audio | Copied video decoded to the source's frames. Copied audio had the source's packets within 1 ms, without a gap at any cut. Beside a splice the offset reached 6 ms, and 37 ms in MPEG-TS |
 | 24 clients for 45 s on 48 or 49 sealed and plain titles, in each storage mode. Two gateways, mutual TLS, a 30 MB cache, and a worker killed or paused every few seconds | 6,725 bodies matched their digests and all other bodies of their segment, and 1,205 ranges matched those. 754 aborts, 685 HEAD requests and slow readers changed nothing. Two requests answered 503 |
+| `ready_until_s` at split pairs, from two gateways | No segment before it waited for an encode |
 | A purge | Both gateways answered 410 for video and audio, and the new version was exact |
 | A digest-only store of c36299b with half of each original missing: upgraded, played, indexed and restarted | All 359 stored URLs kept their bytes. Of 263 missing ones, 235 had the bytes that c36299b gives them. The other 28 were slides, whose new version the changelog announces |
 | A chunk deleted, altered or swapped after digests were committed, in H.264, HEVC and VP9 | Only its own segments answered 422, and committed ones had their bytes again after the restore |
