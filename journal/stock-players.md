@@ -262,3 +262,6 @@ The chosen window has 8 segments: 3.28 to 1.45% at 0.89, and 1.45 to 0.18% at 0.
 so newcomers waited for up to 77 s. Without the rate filter, rebuffering was 3 to 20% higher, so it stays.
 
 **The target of 0.2% is still missed at 0.89.** The bound above applies: the workers can deliver about 1.4 s of media per second to each viewer, and one viewer in 20 needs 2.
+
+On real processes (3 fake workers on 4 shared cores, `--fake-cost 200ms --fake-gops 8s`, 30 s at a peak load of 0.7, two seeds, one run each), c36299b rebuffered
+3.2 and 1.6%, and this version 0.28 and 1.6%.
