@@ -48,8 +48,9 @@ func TestCheapSessionsDoNotWaitOnASchedulerWhoseEncodesAllUseThreads(t *testing.
 	}
 }
 
-// newCostlyDemand returns a viewer of a title with a keyframe every 20 s.
-func newCostlyDemand(titleID string, index uint32) demand.Demand {
+// newCostlyDemand returns a viewer 12 s after a keyframe.
+func newCostlyDemand(titleID string) demand.Demand {
+	const index = 6
 	stated := newDemand(titleID, index, 1)
 	stated.SourceCosts = buildSourceCosts(index, 20*time.Second)
 	return stated
@@ -71,9 +72,9 @@ func TestAReservedWorkerTakesOnlyALongPrerollAndOneAtATime(t *testing.T) {
 	reportWorkers()
 	require.Empty(t, selectLarge(h.stateDemand(1, newDemand("cheap", 0, 1))))
 	reportWorkers()
-	exclusive := requireClaims(t, "a:6-8", selectLarge(h.stateDemand(2, newCostlyDemand("a", 6))))[0]
+	exclusive := requireClaims(t, "a:6-8", selectLarge(h.stateDemand(2, newCostlyDemand("a"))))[0]
 	require.True(t, exclusive.IsExclusive)
-	require.Empty(t, selectLarge(h.stateDemand(3, newCostlyDemand("b", 6))))
+	require.Empty(t, selectLarge(h.stateDemand(3, newCostlyDemand("b"))))
 }
 
 func TestEverySegmentOfAMustWindowIsSplitOnSixWorkers(t *testing.T) {
@@ -105,7 +106,7 @@ func TestNoClaimIsExclusiveIfThatIdlesCoresOrBlocksOtherViewers(t *testing.T) {
 			})
 			h.advanceTime(claim.TickInterval, nil)
 			for id := demand.ID(1); id <= 2; id++ {
-				claims := h.stateDemand(id, newCostlyDemand(fmt.Sprint(id), 6))
+				claims := h.stateDemand(id, newCostlyDemand(fmt.Sprint(id)))
 				require.NotEmpty(t, claims, "viewer %d", id)
 				require.False(t, slices.ContainsFunc(claims, func(granted claim.Claim) bool { return granted.IsExclusive }))
 			}
@@ -138,7 +139,7 @@ func TestOnlyOneOfTwoMultiCoreWorkersGetsAnExclusiveClaim(t *testing.T) {
 	}
 	for id := demand.ID(1); id <= 2; id++ {
 		h.advanceTime(claim.TickInterval, nil)
-		claims := h.stateDemand(id, newCostlyDemand(fmt.Sprint(id), 6))
+		claims := h.stateDemand(id, newCostlyDemand(fmt.Sprint(id)))
 		require.NotEmpty(t, claims)
 		require.Equal(t, id == 1, claims[0].IsExclusive, "viewer %d", id)
 	}
