@@ -41,6 +41,7 @@ func (t *leaseTable) checkWorkers() {
 			}
 		}
 	}
+	t.pool.silentCount = len(silentWorkers)
 	for _, silent := range silentWorkers {
 		t.expireLeases(silent)
 	}

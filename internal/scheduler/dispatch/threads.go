@@ -37,7 +37,7 @@ func (w *worker) countThreads() int {
 // The single-core workers must have at least as many slots as they.
 func (p *workerPool) isReserved(checked *worker) bool {
 	return checked.canUseAllCores() &&
-		len(p.multiCoreWorkers)*max(p.tuning.WorkersPerReserved, checked.SlotCount+1) <= len(p.workers)
+		len(p.multiCoreWorkers)*max(p.tuning.WorkersPerReserved, checked.SlotCount+1) <= len(p.workers)-p.silentCount
 }
 
 // canUseAllCores reports whether one encode can have a thread for each slot of w, and more than one.

@@ -20,6 +20,8 @@ type workerPool struct {
 	targets timeheap.Heap[*worker]
 	// multiCoreWorkers lists those with more than one core.
 	multiCoreWorkers []*worker
+	// silentCount is the number of workers that were silent at the last tick.
+	silentCount int
 	// quarantined lists the workers that get no claims because of their faults.
 	quarantined []*worker
 	// inputBoundOffset is the index in targets of the last result of takeNextWorker.
