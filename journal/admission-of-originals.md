@@ -80,8 +80,9 @@ Counting CPU milliseconds as operations gave 0.15% at three times, but 278 segme
 That gateway uses its whole share from about half of its capacity on, probably because less load means smaller batches. So a surge of three times can still suspend started sessions.
 
 ## Open
+An [independent test](admission-test.md) has since changed the handling of failovers, of pauses and of the gateway's CPU delay.
+
 - An admission is never revoked. After a loss of capacity, all playing viewers of originals share the shortage.
-- Only its gateway knows that a session has played an original. After a failover during an overload, it waits as a newcomer.
 - Waiting sessions have no order.
 - The window grows slowly on a slow source: at 1.85 s for each call, 2 of 300 viewers who arrived in a minute waited over a second (modelled).
 - A lasting rise of the source's latency by over 0.25 s looks like a queue, and makes newcomers wait for up to a minute. Above 2.25 s it does so for as long as it lasts.
