@@ -148,7 +148,7 @@ func TestASlowRecoveryFromAPauseLeavesNoLimit(t *testing.T) {
 		runOperations(&meter, 20, 15*time.Second, getIdleLatency)
 		// The resource stops for 2 s, and then serves twice the load.
 		runOperations(&meter, 20, 4*time.Second, func(elapsed time.Duration) time.Duration { return 2*time.Second - elapsed/2 })
-		runOperations(&meter, 30, 5*time.Second, getIdleLatency)
+		runOperations(&meter, 60, 3*time.Second, getIdleLatency)
 		require.Equal(t, Free, meter.GetState(0))
 	})
 }
