@@ -13,6 +13,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [admission-ledger](admission-ledger.md) | Admission as one ledger, and the gain of each rule |
 | [admission-of-originals](admission-of-originals.md) | Admission to originals, by capacities that gateways measure |
 | [admission-real-video](admission-real-video.md) | Mild overload, small clusters and bursts, and an ablation of the scheduler's rules |
+| [admission-test](admission-test.md) | An independent test of the admission of originals |
 | [audio-copy](audio-copy.md) | Copying AAC, and audio that cannot be copied |
 | [audio-limiter](audio-limiter.md) | The level of multichannel masters |
 | [b-frames-and-stream-copy](b-frames-and-stream-copy.md) | B-frames and stream copy |
@@ -79,6 +80,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
 | [scans-and-index-claims](scans-and-index-claims.md) | Scans and index passes as claims |
 | [scheduler-ablation](scheduler-ablation.md) | The scheduler's constants, bounds for its known bugs, and the effect of each rule |
+| [scheduler-test](scheduler-test.md) | An independent test of splits and reserved workers |
 | [scheduler-throughput](scheduler-throughput.md) | Scheduler throughput |
 | [scheduling-design](scheduling-design.md) | Scheduling and leases: the design against the prior art |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy: what each idea gains |
@@ -98,6 +100,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [stock-players](stock-players.md) | Estimating the playhead of a stock player |
 | [store](store.md) | The store: who writes the shards, and how they are found |
 | [store-copies](store-copies.md) | Whole copies or erasure coding |
+| [store-buffer-test](store-buffer-test.md) | An independent test of the store's buffer |
 | [store-grants](store-grants.md) | Store nodes grant bytes, and workers write the shards |
 | [store-life-cycle](store-life-cycle.md) | The life cycles of the store, its members and its titles |
 | [store-overload](store-overload.md) | Congestion collapse of the store |
