@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -136,7 +137,11 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			result := runChaos(t, test.arguments+" --patch "+string(bug))
-			require.Contains(t, result.ListViolatedPromises(true), test.promise)
+			// If a deleted pack holds the segment with which the run tests its recovery, the run ends before its audit.
+			violated := result.ListViolatedPromises(true)
+			if bug != failpoint.MergeDeletesPacks || !slices.Contains(violated, checker.DeadEnd) {
+				require.Contains(t, violated, test.promise)
+			}
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -72,7 +74,10 @@ func (s *server) serveObject(writer http.ResponseWriter, request *http.Request) 
 	}
 	_, name, _ := strings.Cut(request.PathValue("key"), "/")
 	file, err := os.OpenInRoot(s.Directory, name)
-	if err != nil {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // A 404 would tell the cluster that the title is deleted.
+		writeError(writer, http.StatusInternalServerError, "InternalError")
+		return
+	} else if err != nil {
 		writeError(writer, http.StatusNotFound, "NoSuchKey")
 		return
 	}
