@@ -79,6 +79,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [saturation](saturation.md) | Admission when the store, a gateway or a scheduler is scarce |
 | [scale-runs](scale-runs.md) | 50,000 viewers on real machines: following the bottleneck |
 | [scans-and-index-claims](scans-and-index-claims.md) | Scans and index passes as claims |
+| [runs-on-32-cores](runs-on-32-cores.md) | Encodes, originals, films and the store on one large machine, with the failed runs |
 | [scheduler-ablation](scheduler-ablation.md) | The scheduler's constants, bounds for its known bugs, and the effect of each rule |
 | [scheduler-test](scheduler-test.md) | An independent test of splits and reserved workers |
 | [scheduler-throughput](scheduler-throughput.md) | Scheduler throughput |

@@ -104,6 +104,7 @@ func (r *Reclaimer) freeRecord(record shardlog.Record) {
 	if err != nil {
 		r.scheduleScanLocked(id, 0)
 	} else if file := r.files[id]; file != nil {
-		file.wasteBytes, file.needsSync = max(file.wasteBytes+wasteBytes, 0), true
+		// A negative result can cancel waste from before the last compaction, which the sum no longer holds.
+		file.wasteBytes, file.needsSync = file.wasteBytes+max(wasteBytes, 0), true
 	}
 }

@@ -70,7 +70,7 @@ type fileState struct {
 	observed shardlog.Extent
 	// scan is nil unless a part of the file may hold unreferenced records that are no suspects.
 	scan *fileScan
-	// wasteBytes sums the result of shardlog.Log.FreeRecord since the last compaction.
+	// wasteBytes sums the positive results of shardlog.Log.FreeRecord since the last compaction.
 	wasteBytes int64
 	needsSync  bool
 }
