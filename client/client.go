@@ -21,8 +21,9 @@ type Client struct {
 	// BaseURL is the root of the gateway, such as "http://127.0.0.1:8080" or "https://example.com/video".
 	BaseURL string
 	// FallbackURLs lists the other gateways of the cluster. A call moves to the next one after a broken connection, an isolated
-	// response, a busy must window or 1 s of silence. Later calls start at the gateway that has answered.
-	// Without FallbackURLs, a proxy or a custom Transport, each address of the host of BaseURL counts as a gateway.
+	// response, a busy must window, DemandResult.PrefersOtherGateway or 1 s of silence. Later calls start at the gateway that
+	// has answered. Without FallbackURLs, a proxy or a custom Transport, each address of the host of BaseURL
+	// counts as a gateway.
 	FallbackURLs []string
 	// Token, if set, is sent as a bearer token.
 	Token string

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -41,6 +43,7 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 }
 
 // callWithFailover returns the first result of call that another gateway would not improve, or else the last response.
+// A result with PrefersOtherGateway holds, and keeps its gateway, unless another gateway serves the session as well.
 func callWithFailover[Result any](
 	ctx context.Context, c *Client, call func(ctx context.Context, target gateway) (Result, error),
 ) (result Result, err error) {
@@ -50,33 +53,55 @@ func callWithFailover[Result any](
 	}
 	firstIndex := atomic.LoadInt32(&c.gatewayIndex)
 	index, hasResponse := int(firstIndex)%len(gateways), false
+	keptRank, keptIndex := rankFailed, index
 	for range gateways {
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		var hasProgress atomic.Bool
 		go c.detectSilence(attemptContext, cancel, gateways, index, &hasProgress)
 		attemptResult, attemptErr := call(context.WithValue(attemptContext, progressKey{}, &hasProgress), gateways[index])
 		cancel(nil)
-		if !needsFailover(attemptResult, attemptErr) {
+		rank := rankStatement(attemptResult, attemptErr)
+		if !needsFailover(attemptResult, attemptErr) && rank >= keptRank {
 			atomic.CompareAndSwapInt32(&c.gatewayIndex, firstIndex, int32(index))
 			return attemptResult, attemptErr
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && keptRank == rankFailed {
 			return attemptResult, attemptErr
 		}
 		atomic.OrUint32(&c.leftGateways, 1<<(index%32))
 		_, isProblem := errors.AsType[*Problem](attemptErr)
-		if isResponse := isProblem || attemptErr == nil; isResponse || !hasResponse {
-			result, err, hasResponse = attemptResult, attemptErr, isResponse
+		if isResponse := isProblem || attemptErr == nil; rank > keptRank || keptRank == rankFailed && (isResponse || !hasResponse) {
+			result, err, hasResponse, keptRank, keptIndex = attemptResult, attemptErr, isResponse, rank, index
 		}
 		index = (index + 1) % len(gateways)
 		if silence, isSilent := errors.AsType[silentGatewayError](context.Cause(attemptContext)); isSilent {
 			index = silence.responsiveIndex
 		}
 	}
-	if !hasResponse && gateways[0].transport != nil {
+	if keptRank > rankFailed {
+		atomic.CompareAndSwapInt32(&c.gatewayIndex, firstIndex, int32(keptIndex))
+	} else if !hasResponse && gateways[0].transport != nil {
 		return call(ctx, gateway{baseURL: c.BaseURL}) // The host can have other addresses by now.
 	}
 	return result, err
+}
+
+// The ranks order the outcomes of a demand statement. Those of all other calls have rankFailed.
+const (
+	rankFailed = iota
+	rankDeferred
+	rankAccepted
+)
+
+func rankStatement(result any, err error) int {
+	// Overload never makes a must window busy.
+	isRefused := func(window WindowStatus) bool { return window.Tier == TierMust && window.Status == StatusBusy }
+	if demand, isDemand := result.(*DemandResult); !isDemand || err != nil || slices.ContainsFunc(demand.Windows, isRefused) {
+		return rankFailed
+	} else if demand.Waiting.GetRetryDelay() > 0 {
+		return rankDeferred
+	}
+	return rankAccepted
 }
 
 // needsFailover reports whether the outcome of a call shows a fault of its gateway.
@@ -84,13 +109,8 @@ func needsFailover(result any, err error) bool {
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		return problem.IsIsolated || problem.Code == "" && problem.Status >= http.StatusInternalServerError
 	}
-	// Overload never makes a must window busy.
 	if demand, isDemand := result.(*DemandResult); isDemand && err == nil {
-		for _, window := range demand.Windows {
-			if window.Tier == TierMust && window.Status == StatusBusy {
-				return true
-			}
-		}
+		return demand.PrefersOtherGateway || rankStatement(result, err) == rankFailed
 	}
 	return err != nil && !errors.Is(err, ErrDigestMismatch)
 }
@@ -105,12 +125,9 @@ func (c *Client) detectSilence(
 			hasProgress.Load() {
 			continue
 		}
-		for otherIndex, other := range gateways {
-			go func() {
-				if otherIndex != index && c.checkHealth(ctx, other, "/readyz") == nil {
-					cancel(silentGatewayError{baseURL: gateways[index].baseURL, responsiveIndex: otherIndex})
-				}
-			}()
+		checkReadiness := func(ctx context.Context, other int) error { return c.checkHealth(ctx, gateways[other], "/readyz") }
+		if other, isFound := hedge.FindResponsive(ctx, len(gateways), index, checkReadiness); isFound {
+			cancel(silentGatewayError{baseURL: gateways[index].baseURL, responsiveIndex: other})
 		}
 	}
 }

@@ -38,6 +38,7 @@ func TestClientLeavesAGatewayThatCannotServe(t *testing.T) {
 	for name, handler := range map[string]http.HandlerFunc{
 		"isolated":          respondAsIsolated,
 		"busy must window":  respondWith(http.StatusOK, `{"windows": [{"tier": "must", "status": "busy"}]}`),
+		"slow or full":      respondWith(http.StatusOK, `{"prefers_other_gateway": true}`),
 		"proxy error":       respondWith(http.StatusBadGateway, "<html>"),
 		"broken connection": abortConnection,
 		"silent":            blockUntilDisconnect,
@@ -67,6 +68,44 @@ func TestClientLeavesAGatewayThatCannotServe(t *testing.T) {
 			require.LessOrEqual(t, statementCount.Load(), int32(1))
 		})
 	}
+}
+
+func TestAMoveThatAGatewayPrefersLosesNoResult(t *testing.T) {
+	t.Parallel()
+	const accepted, deferred = `{"prefers_other_gateway": true, "ready_until_s": 2}`,
+		`{"prefers_other_gateway": true, "ready_until_s": 2, "waiting": {"retry_after_s": 1}}`
+	for name, testCase := range map[string]struct {
+		firstBody string
+		other     http.HandlerFunc
+	}{
+		"isolated":           {accepted, respondAsIsolated},
+		"isolated, deferred": {deferred, respondAsIsolated},
+		"proxy error":        {accepted, respondWith(http.StatusBadGateway, "<html>")},
+		"draining":           {accepted, respondWith(http.StatusServiceUnavailable, `{"code": "busy"}`)},
+		"busy must window":   {accepted, respondWith(http.StatusOK, `{"windows": [{"tier": "must", "status": "busy"}]}`)},
+		"full":               {accepted, respondWith(http.StatusOK, `{"waiting": {"retry_after_s": 1}}`)},
+		"mutual preference":  {accepted, respondWith(http.StatusOK, `{"prefers_other_gateway": true}`)},
+		"silent":             {accepted, blockUntilDisconnect},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			api := newTestClient(t, respondWith(http.StatusOK, testCase.firstBody))
+			api.FallbackURLs = []string{newTestClient(t, testCase.other).BaseURL}
+			result, err := api.PutDemand(t.Context(), "session", Demand{Title: "film"})
+			require.NoError(t, err)
+			require.Equal(t, 2.0, result.ReadyUntilSeconds)
+			require.Zero(t, atomic.LoadInt32(&api.gatewayIndex))
+		})
+	}
+}
+
+func TestClientMovesToTheSlowGatewayThatHasAdmittedIt(t *testing.T) {
+	api := newTestClient(t, respondWith(http.StatusOK, `{"prefers_other_gateway": true, "waiting": {"retry_after_s": 1}}`))
+	api.FallbackURLs = []string{newTestClient(t, respondWith(http.StatusOK, `{"prefers_other_gateway": true}`)).BaseURL}
+	result, err := api.PutDemand(t.Context(), "session", Demand{Title: "film"})
+	require.NoError(t, err)
+	require.Nil(t, result.Waiting)
+	require.EqualValues(t, 1, atomic.LoadInt32(&api.gatewayIndex))
 }
 
 func TestClientStaysOnAGatewayThatIsBusy(t *testing.T) {

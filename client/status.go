@@ -20,7 +20,8 @@ type Status struct {
 	MustLoad float64 `json:"must_load"`
 	// MustWait is the recent time from must demand for a missing segment, encoded or copied, until it was ready.
 	// A wait that is unfinished or was abandoned counts once it has passed 3 s.
-	MustWait Distribution `json:"must_wait_s"`
+	MustWait   Distribution     `json:"must_wait_s"`
+	Experience ExperienceStatus `json:"experience"`
 	// OverdueCount is the number of must segments that are still missing after 3 s.
 	OverdueCount int64 `json:"overdue_count"`
 	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission or for their gateway.
@@ -151,6 +152,8 @@ type StoreStatus struct {
 	SegmentCount int64    `json:"segment_count"`
 	// SecondsUntilFull extrapolates the publishes of up to an hour. It is nil if there were none, or ColdTier is writable.
 	SecondsUntilFull *float64 `json:"time_until_full_s,omitempty"`
+	// IsGrowthUnknown means that SecondsUntilFull is nil because the gateway, which started within the hour, has seen no publish.
+	IsGrowthUnknown bool `json:"growth_unknown,omitempty"`
 	// FaultTolerance is the number of members whose loss destroys no ready segment.
 	FaultTolerance int           `json:"fault_tolerance"`
 	Members        []StoreMember `json:"members"`
@@ -184,9 +187,17 @@ type StoreMember struct {
 	StoredBytes    int64  `json:"stored_bytes"`
 	DiskUsedBytes  int64  `json:"disk_used_bytes"`
 	DiskTotalBytes int64  `json:"disk_total_bytes"`
+	// DiskState is DiskFull, DiskNearlyFull or empty.
+	DiskState string `json:"disk_state,omitempty"`
 	// RepairProgress is the completed share of the member's repair, from 0 to 1.
 	RepairProgress float64 `json:"repair_progress"`
 }
+
+// Values of StoreMember.DiskState.
+const (
+	DiskFull       = "full"
+	DiskNearlyFull = "nearly full"
+)
 
 // Values of SegmentExplanation.State.
 const (
@@ -239,6 +250,9 @@ type SegmentExplanation struct {
 	Failure string `json:"failure,omitempty"`
 	// Advice names the worker size needed, if no worker can encode the segment in time.
 	Advice string `json:"advice,omitempty"`
+	// Workers have recently encoded the segment or its parts, with these times by stage.
+	Workers           []string           `json:"workers,omitempty"`
+	StageMilliseconds map[string]float64 `json:"stages_ms,omitempty"`
 }
 
 // Claim is a worker's lease on a segment.

@@ -19,6 +19,9 @@ import (
 )
 
 func TestSubtitleFileHasATrackOnceItWasRestored(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	const titleName, sidecarName = "film.mp4", "film.en.srt"
 	video, err := os.ReadFile(filepath.Join(createFilmSource(t, 4*time.Second), titleName))
 	require.NoError(t, err)

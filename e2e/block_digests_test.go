@@ -18,6 +18,9 @@ import (
 )
 
 func TestBlockDigestsOutlastARestartDetectAReplacedChunkAndArePurged(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	archive := sampleArchive{directory: t.TempDir(), identityFile: filepath.Join(t.TempDir(), "source.key")}
 	runProgram(t, playheadPath, "keygen", archive.identityFile)
 	// Each of the 20 segments has 1.25 MB, so the chunks start in segments 0, 6 and 13.

@@ -22,6 +22,9 @@ import (
 )
 
 func TestOnlyAnIndexedTitlePlaysAfterItsChunksGetOtherETags(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	directory, identityFile := t.TempDir(), filepath.Join(t.TempDir(), "source.key")
 	runProgram(t, "ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=s=160x96:r=10:d=8 -c:v libx264 -g 20 "+
 		filepath.Join(directory, "clear.mkv"))...)

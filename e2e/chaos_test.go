@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -53,6 +53,7 @@ const (
 	valuePurgeArguments   = purgeArguments + " --fake-segment-bytes 200"
 	mergeArguments        = restoreArguments + " --cold-tier directory --fake-segment-bytes 200"
 	restoreArguments      = "--scenario restore --seed 3 --duration 10s --load 0.4"
+	onlineArguments       = "--scenario online-restore --seed 3 --duration 8s --load 0.4"
 	rejoinArguments       = "--scenario rejoin --seed 3 --load 0.4"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
@@ -71,6 +72,7 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"purge-values":       {arguments: valuePurgeArguments},
 		"restore":            {arguments: restoreArguments, minFaultCount: 2},
 		"restore-merged":     {arguments: mergeArguments, counters: []string{"playhead_store_cold_merges_total"}, minFaultCount: 2},
+		"online-restore":     {arguments: onlineArguments + " --cold-tier directory", minFaultCount: 2},
 		"power-loss":         {arguments: powerLossArguments},
 		"paused-worker":      {arguments: pausedWorkerArguments},
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
@@ -106,8 +108,11 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-// TestTimingPromisesHoldUnderFaults is not parallel, so that only its own runs share the cores.
+// TestTimingPromisesHoldUnderFaults is not parallel, so that only its own clusters, with fake encoders, share the cores.
 func TestTimingPromisesHoldUnderFaults(t *testing.T) {
+	t.Run("two-playing-sessions", checkTwoPlayingSessionsKeepTheirAdmission)
+	t.Run("silent-gateway", checkNginxLeavesASilentGateway)
+	t.Run("held-requests", checkNginxMovesHeldRequests)
 	for scenario, promise := range map[string]string{"partial-faults": checker.Deadline, "scheduler-failover": checker.Resumption} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
@@ -117,6 +122,9 @@ func TestTimingPromisesHoldUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+// deletedPackPattern matches the advice of the status and the error of a read.
+var deletedPackPattern = regexp.MustCompile(`pack (is missing or damaged in the cold tier|in the cold tier is damaged)`)
 
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	t.Parallel()
@@ -129,6 +137,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
+		failpoint.RestoreSkipsSync:      {onlineArguments, checker.Durability},
 		failpoint.PurgeKeepsShards:      {purgeArguments, checker.Retirement},
 		failpoint.MergeDeletesPacks:     {mergeArguments, checker.Durability},
 		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},
@@ -138,9 +147,10 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 			t.Parallel()
 			result := runChaos(t, test.arguments+" --patch "+string(bug))
 			// If a deleted pack holds the segment with which the run tests its recovery, the run ends before its audit.
-			violated := result.ListViolatedPromises(true)
-			if bug != failpoint.MergeDeletesPacks || !slices.Contains(violated, checker.DeadEnd) {
-				require.Contains(t, violated, test.promise)
+			// A dead end with another cause, such as a timeout, is no evidence of the planted bug.
+			deadEnds := strings.Join(result.Verdicts[checker.DeadEnd].Examples, "\n")
+			if bug != failpoint.MergeDeletesPacks || !deletedPackPattern.MatchString(deadEnds) {
+				require.Contains(t, result.ListViolatedPromises(true), test.promise)
 			}
 		})
 	}

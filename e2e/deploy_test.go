@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/freeport"
 	"github.com/dimora/playhead/internal/launcher"
 )
 
@@ -28,10 +28,11 @@ func readDeployFile(t *testing.T, name string) string {
 
 func findFreeAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	var ports freeport.Allocator
+	t.Cleanup(ports.Close)
+	address, err := ports.AllocateAddress("127.0.0.1")
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return address
 }
 
 func waitForStatusOK(t *testing.T, url string) {

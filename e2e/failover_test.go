@@ -66,8 +66,9 @@ func TestPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
 	}
 }
 
-// This test is not parallel, because both viewers fit on the slot only if its encodes have a core.
-func TestTwoPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
+// Both viewers fit on the slot only if its encodes have a core.
+func checkTwoPlayingSessionsKeepTheirAdmission(t *testing.T) {
+	t.Parallel()
 	// A waiting viewer needs 0.85 slots, which are free only if the playing viewers, with 0.15 each, are not counted.
 	checkAdmissionThroughFailovers(t, failoverCase{
 		fakeCost: "500ms", playingCount: 2, isFirstStock: true, waitingRendition: 2, waitingRate: 2,

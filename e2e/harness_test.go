@@ -27,6 +27,8 @@ const (
 	logTailBytes = 1500
 	// coresPerTest sets the default of -parallel. Each test runs a whole cluster.
 	coresPerTest = 4
+	// programsVariable names the directory of the built programs in a process of delegateToProcess.
+	programsVariable = "E2E_PROGRAM_DIRECTORY"
 )
 
 // Paths of the programs under test.
@@ -41,6 +43,9 @@ func TestMain(m *testing.M) {
 }
 
 func buildAndRun(m *testing.M) int {
+	if directory := os.Getenv(programsVariable); directory != "" {
+		return runWithPrograms(m, directory)
+	}
 	directory, err := os.MkdirTemp("", "playhead-e2e")
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -56,8 +61,29 @@ func buildAndRun(m *testing.M) int {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
+	return runWithPrograms(m, directory)
+}
+
+func runWithPrograms(m *testing.M, directory string) int {
 	playheadPath, benchPath = filepath.Join(directory, "playhead"), filepath.Join(directory, "playhead-bench")
 	return m.Run()
+}
+
+// delegateToProcess replaces t.Parallel in a test that calls t.Setenv. It runs the test in a child process, and returns true.
+// In that process it returns false.
+func delegateToProcess(t *testing.T) bool {
+	t.Helper()
+	if os.Getenv(programsVariable) != "" {
+		return false
+	}
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=10m")
+	command.Env = append(os.Environ(), programsVariable+"="+filepath.Dir(playheadPath))
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+	require.Contains(t, string(output), "--- PASS: "+t.Name()+" ")
+	return true
 }
 
 // startCluster runs "playhead up" in a new data directory until the test ends.

@@ -90,12 +90,13 @@ func TestGatewayBecomesReadyWithoutWorkers(t *testing.T) {
 func TestStatusCountsViewersOfOriginalsOnAllGateways(t *testing.T) {
 	t.Parallel()
 	cluster := startOperatorCluster(t, "--fake-originals", "--gateways", "2", "--schedulers", "2")
+	startedAt := time.Now()
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		var status *client.Status
 		for index, url := range cluster.Gateways {
 			gateway := &client.Client{BaseURL: url}
 			_, err := gateway.PutDemand(t.Context(), strconv.Itoa(index),
-				client.Demand{Title: "synthetic-1", Rendition: "original", Rate: 1})
+				client.Demand{Title: "synthetic-1", Rendition: "original", Rate: 1, PositionSeconds: time.Since(startedAt).Seconds()})
 			require.NoError(collector, err)
 			status, err = gateway.GetStatus(t.Context())
 			require.NoError(collector, err)
@@ -118,7 +119,7 @@ func TestStatusCountsViewersWhoAreNotServed(t *testing.T) {
 	status, err := gateway.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Greater(t, status.MustWait.P50, 3.0)
-	require.Positive(t, status.Gateway.WatchSecondsTotal)
+	require.Zero(t, status.Gateway.WatchSecondsTotal, "the playhead has not moved")
 	for _, node := range status.Nodes {
 		require.NotEmpty(t, node.Version, node.Name)
 	}
@@ -137,6 +138,20 @@ func TestStatusReportsAFullStore(t *testing.T) {
 	requireProblemCode(t, "store_full", err)
 	waitForCheck(t, cluster, `failing(?s:.*)store node \d \(\S+\) is full`)
 	require.Contains(t, runProgram(t, playheadPath, "status", "--gateway", gateway.BaseURL), "until full")
+	status, err := gateway.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Len(t, status.Faults, 1)
+
+	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "synthetic-1")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		status, err = gateway.GetStatus(t.Context())
+		require.NoError(collector, err)
+		require.Empty(collector, status.BusyTiers)
+	}, startTimeout, serverPollInterval)
+	require.Eventually(t, func() bool {
+		status, err := gateway.GetStatus(t.Context())
+		return err == nil && status.Health != client.HealthFailing
+	}, 10*time.Second, serverPollInterval, "the last failure must not outlast the purge")
 }
 
 func TestStatusAndAlertsReportFailedEncodesAndAMissingSource(t *testing.T) {

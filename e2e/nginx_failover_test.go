@@ -60,8 +60,8 @@ func requireMissingSegments(t *testing.T, proxy *client.Client, title *client.Ti
 	require.NoError(t, group.Wait())
 }
 
-// This test is not parallel, because it requires the deadline of a must segment.
-func TestNginxLeavesASilentGatewayWithinTheMustDeadline(t *testing.T) {
+func checkNginxLeavesASilentGateway(t *testing.T) {
+	t.Parallel()
 	cluster, proxy, title := startProxiedCluster(t)
 	require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGSTOP))
 	defer func() { require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGCONT)) }()
@@ -81,15 +81,21 @@ func TestNginxLeavesASilentGatewayWithinTheMustDeadline(t *testing.T) {
 	requireMissingSegments(t, proxy, title, 100, time.Minute)
 }
 
-// This test is not parallel, because it requires the deadline of a must segment.
-func TestNginxMovesHeldRequestsFromASilentGateway(t *testing.T) {
-	cluster, proxy, title := startProxiedCluster(t, "--workers=1")
-	require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGSTOP))
-	defer func() { require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGCONT)) }()
-	time.AfterFunc(300*time.Millisecond, func() {
-		_, _ = cluster.SignalNode("gateway-0", syscall.SIGSTOP), cluster.SignalNode("worker-0", syscall.SIGCONT)
-	})
-	requireMissingSegments(t, proxy, title, 0, demand.MustDeadline)
+func checkNginxMovesHeldRequests(t *testing.T) {
+	t.Parallel()
+	for holdDuration, timeout := range map[time.Duration]time.Duration{
+		300 * time.Millisecond: demand.MustDeadline, 5 * time.Second: 5*time.Second + demand.MustDeadline,
+	} {
+		t.Run(holdDuration.String(), func(t *testing.T) {
+			cluster, proxy, title := startProxiedCluster(t, "--workers=1")
+			require.NoError(t, cluster.SignalNode("worker-0", syscall.SIGSTOP))
+			defer func() { require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGCONT)) }()
+			time.AfterFunc(holdDuration, func() {
+				_, _ = cluster.SignalNode("gateway-0", syscall.SIGSTOP), cluster.SignalNode("worker-0", syscall.SIGCONT)
+			})
+			requireMissingSegments(t, proxy, title, 0, timeout)
+		})
+	}
 }
 
 func TestNginxHoldsARequestBeyondItsLimitOfRedirects(t *testing.T) {

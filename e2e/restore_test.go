@@ -297,3 +297,63 @@ func TestOnlyADeclaredRestoreOfRemovedNodesStopsTheLiveStore(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlineBackupRestoresARunningClusterAndANewOne(t *testing.T) {
+	t.Parallel()
+	c, location := startRestoredCluster(t, "synthetic-1", buildFakeArguments()...), filepath.Join(t.TempDir(), "backup")
+	runStoreCommand := func(arguments ...string) string {
+		return runProgram(t, playheadPath, slices.Concat([]string{"store"}, arguments, []string{"--data-dir", c.DataDirectory})...)
+	}
+	inBackup, afterBackup, original := formatFakeSegment(0), formatFakeSegment(1), c.waitForVersion("")
+	c.requireStatus(http.StatusOK, original, inBackup)
+	require.Contains(t, runStoreCommand("backup", location), "is complete")
+	require.Contains(t, runProgram(t, playheadPath, "store", "check-backup", location), "is intact")
+	c.requireStatus(http.StatusOK, original, afterBackup)
+	requireRestored := func() {
+		restored := c.waitForVersion(original)
+		c.requireReuse(original, restored, inBackup)
+		c.requireStatus(http.StatusOK, restored, afterBackup)
+		c.requireStatus(http.StatusGone, original, afterBackup)
+	}
+	require.Contains(t, runStoreCommand("restore", "--replace", location), "The store is healthy")
+	requireRestored()
+
+	require.NoError(t, c.Stop())
+	arguments := append(buildFakeArguments(),
+		"--from-backup", location, "--segment-keys", filepath.Join(c.DataDirectory, "segment.keys"))
+	requireStartFailure(t, "needs a new --data-dir", c.DataDirectory, arguments...)
+	directory := t.TempDir()
+	requireStartFailure(t, "--stores 3", directory, append(arguments, "--stores=1")...)
+	c.Cluster = startClusterIn(t, directory, append(arguments, "--stores=3")...)
+	requireRestored()
+}
+
+func TestBackupCommandsFailAndNameATitleWhosePacksWerePurged(t *testing.T) {
+	t.Parallel()
+	location, tier := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "tier")
+	arguments := append(buildFakeArguments(), "--cold-tier", tier)
+	c := startRestoredCluster(t, "synthetic-1", arguments...)
+	kept := &restoredCluster{Cluster: c.Cluster, t: t, titleID: "synthetic-2", bodyByPath: c.bodyByPath}
+	keptVersion, dataFlag := kept.waitForVersion(""), "--data-dir="+c.DataDirectory
+	c.requireStatus(http.StatusOK, c.waitForVersion(""), formatFakeSegment(0))
+	kept.requireStatus(http.StatusOK, keptVersion, formatFakeSegment(0))
+	require.NoError(t, c.Stop())
+	moveAllSegments(t, c.DataDirectory, arguments...)
+	kept.Cluster = startClusterIn(t, c.DataDirectory, append(arguments, "--gateways=2")...)
+	runProgram(t, playheadPath, "store", "backup", location, dataFlag)
+	require.Contains(t, runProgram(t, playheadPath, "store", "check-backup", location, "--cold-tier", tier), "is intact")
+	require.Contains(t, runFailingProgram(t, "store", "check-backup", location), "add the store's --cold-tier")
+
+	runProgram(t, playheadPath, "purge", dataFlag, "--ids", c.titleID)
+	checkOutput := runFailingProgram(t, "store", "check-backup", location, "--cold-tier", tier)
+	restoreOutput := runFailingProgram(t, "store", "restore", "--replace", location, dataFlag)
+	for _, output := range []string{checkOutput, restoreOutput} {
+		require.Contains(t, output, "lack packs in the cold tier:\n  \"synthetic-1\"\n")
+		require.Contains(t, output, "repeat its purge")
+		require.NotRegexp(t, "intact|healthy|synthetic-2", output)
+	}
+	require.Contains(t, restoreOutput, "until `playhead purge` is repeated:\n  \"synthetic-1\"\n")
+	kept.requireReuse(keptVersion, kept.waitForVersion(keptVersion), formatFakeSegment(0))
+	runProgram(t, playheadPath, "purge", dataFlag, "--ids", c.titleID)
+	runProgram(t, playheadPath, "verify", dataFlag)
+}

@@ -102,6 +102,9 @@ func TestSeeksWaitForOneScanAndLinearPlayNeedsNoOther(t *testing.T) {
 }
 
 func TestOriginalsAreScannedWhileNoSchedulerRuns(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	startHeadServer(t)
 	cluster := startCluster(t, "s3://archive", "--workers", "2", "--schedulers", "1", "--restart=false")
 	gateway := &client.Client{BaseURL: cluster.Gateways[0]}
@@ -115,6 +118,9 @@ func TestOriginalsAreScannedWhileNoSchedulerRuns(t *testing.T) {
 }
 
 func TestAnIndexedTitleNeedsNoProbeOrScanAfterARestartUntilItIsPurged(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	server, dataDirectory, id := startHeadServer(t), t.TempDir(), segment.EncodeTitleID("1/film.mp4")
 	cluster := startClusterIn(t, dataDirectory, "s3://archive", "--workers", "1")
 	runProgram(t, playheadPath, "index", "--gateway", cluster.Gateways[0], "--ids", id)

@@ -114,6 +114,9 @@ func TestFileIsMissingAndOverwrittenDuringPlayback(t *testing.T) {
 }
 
 func TestObjectIsSlowMissingAndReplacedDuringPlayback(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	var object atomic.Pointer[[]byte]
 	var isUnreachable, isSlow atomic.Bool
 	object.Store(new(createSolidVideo(t, "black")))
@@ -160,6 +163,9 @@ func waitForFault(t *testing.T, cluster *localcluster.Cluster, text string, isEx
 }
 
 func TestStatusNamesAnObjectWhoseReadsStallOnAWorker(t *testing.T) {
+	if delegateToProcess(t) {
+		return
+	}
 	var isStalled atomic.Bool
 	video := createSolidVideo(t, "black")
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -55,6 +55,10 @@ func requireListedTitlesPlay(t *testing.T, gateway *client.Client, expectedNames
 }
 
 func TestTitlesPlayFromS3(t *testing.T) {
+	requirePrograms(t, "weed")
+	if delegateToProcess(t) {
+		return
+	}
 	s3test.Start(t)
 	archive := writeSampleArchive(t)
 	sealArguments := []string{"seal", "--identity", archive.identityFile, archive.getPath("clear.mp4")}

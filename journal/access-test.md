@@ -63,7 +63,7 @@ an upgrade from c36299b and an index pass. Their first description, without an i
 | MP4, 118 MB, silent start | 0.11-0.17 | 0.39-0.44 | 0.37-0.41 |
 | MPEG-TS, 124 MB, silent start | 0.82-1.20 | 0.58-0.74 | 0.57-0.59 |
 
-One launch of ffmpeg takes 0.11 s. The guess that the inspection of video would hide it was wrong, so that change was dropped. Decoding in the resident encoder was not tried.
+One launch of ffmpeg takes 0.11 s. The guess that the inspection of video would hide it was wrong, so that change was dropped. The resident encoder [now decodes first](bugs/stereo-in-surround-is-quiet.md).
 
 ## Changed tests
 

@@ -85,4 +85,4 @@ An [independent test](admission-test.md) has since changed the handling of failo
 - An admission is never revoked. After a loss of capacity, all playing viewers of originals share the shortage.
 - Waiting sessions have no order.
 - The window grows slowly on a slow source: at 1.85 s for each call, 2 of 300 viewers who arrived in a minute waited over a second (modelled).
-- A lasting rise of the source's latency by over 0.25 s looks like a queue, and makes newcomers wait for up to a minute. Above 2.25 s it does so for as long as it lasts.
+- A lasting rise of the source's latency by over 0.9 s ([at first 0.25 s](delay-or-queue.md)) looks like a queue, and makes newcomers wait for up to a minute. Above 2.25 s it does so for as long as it lasts.

@@ -8,7 +8,7 @@ Commits 23d3e88 to 6eeec88 read the limits from `X_` environment variables.
 
 ## The measure
 
-A session's load is a 20 s average of the must work that it is the first to need, started from the cost model's estimate. That is the contract's
+A session's load is a 20 s average of the must work that it is the first to need, started from the cost model's estimate. That is P4's
 definition of load, so a limit above 0.9 refuses nobody whom P4 covers. Followers, storms and ready titles cost nothing without a rule of their own.
 A forecast from the missing segments ahead was rejected on paper: in `archive`, thousands of viewers are within a minute of the end of a warm stretch.
 

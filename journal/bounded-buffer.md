@@ -93,6 +93,14 @@ of that. Here five such compactions shared less than two idle cores. These purge
 
 At 3 million titles, moves alone took 1.44 million digests in 19 s, and 1.5 GB of 750 KB segments in 3.3 s. Both saturated the four cores, beside a scrub.
 
+### Where a purge under load spends its time
+A later trace had 1 million titles with a manifest each, 3,000 digests a second, and five nodes with the load on three cores. Six purges took 6.5 to 13.8 s, and one without load 2.2 s.
+On node 1 the log was erased after 0.7 to 1.4 s, and nothing waited for shards, packs or the deletion of files. The rest was a chain of compactions: 15 to 35 MB from level 0, then about 35 MB into the last
+level. The purge's flush starts two or three more for other key ranges. They ran at about 10 MB/s each, and at 35 MB/s alone during the fill, so the time is the wait for a core.
+Ending the chain early gains nothing, because a title's manifest entry is in the last level. Only a key for each title removes these compactions.
+
+The audit after a snapshot stays too. The commands that the snapshot skipped are the only evidence of which shards an old disk lacks, and the buffer bounds the scan.
+
 ## Planted bugs
 | Bug | Reported by |
 |---|---|

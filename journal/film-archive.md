@@ -73,3 +73,25 @@ The constants were fitted to these titles, so this is no validation. Indexed MPE
 ## Large workers
 `playhead size` takes every seek in a slow title to occupy one four-core worker for that title's costliest segment, and adds 2.33 standard deviations of a Poisson
 count. No run has checked that figure. A title whose segment would miss 3 s even there is listed for warming.
+
+## Why three kinds were late
+Stage times from `playhead-bench seeks` on an idle machine with 32 cores and 16 single-core workers, with films made from generated noise.
+
+| Kind | Finding | Change |
+|---|---|---|
+| ProRes | Not the video, which was ready after 1 s, and not the 80 MB/s. Its **audio** read for 1.7 to 1.9 s, and each must segment restarted a long run | The read-ahead counts planned bytes instead of the gaps between them. Above 10 Mbit/s, each must segment of audio has its own claim, and those go to the workers in turn |
+| HEVC 2160p, GOPs of 1 s | The planner saw no keyframe within a segment. It made the last parts minimal, and left half of the segment to one worker for 2.9 to 3.4 s | `CostFactors.ShortGOPSeconds` |
+| H.264 at 25 Mbit/s, GOP 250 | The shortest part takes 2.8 to 3.3 s on one core. On four, a Matroska run first read eight segments for 1.0 s | The scan loads 48 MiB at once, which took 0.2 to 0.5 s for three segments. Above 10 Mbit/s, must claims have no look-ahead |
+
+One run with three seeks each, **before the change to the claims for audio**, still had 11 of 14 kinds within 3 s, and 12 with two four-core workers:
+
+| Seconds for a must window | 16 single-core workers | With two four-core workers |
+|---|---|---|
+| H.264 at 25 Mbit/s | 3.7 to 3.9; earlier 4.4 to 5.1 | 1.8 to 3.5; earlier 2.7 to 6.0 |
+| HEVC 2160p | 3.4 to 4.0; earlier 3.7 to 5.9 | 2.3 to 2.6 |
+| ProRes | 3.3 to 4.6; earlier 2.8 to 6.6 | 4.3 to 4.6; earlier 2.4 to 4.5 |
+
+With large workers, the third segment of audio at 25 Mbit/s started after 2.3 s. The AAC encoder needs up to 1 s for a segment of noise, ten times that for a soundtrack.
+
+The final code was timed only on four workers of a loaded machine, with two seeks in ProRes made from camera footage: 3.5 and 4.3 s. Its three claims for audio started together, but two shared a worker.
+Why 2160p stays late on single cores was not examined after the change.

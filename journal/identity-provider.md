@@ -22,3 +22,7 @@ The listener that defers newcomers under overload verifies tokens in its accept 
 ## Cost
 `BenchmarkCachedToken`, an RS256 token with a directory and a list of revocations: 0.25 µs and no allocation, on a busy machine. A cached 4 KiB response took
 about 45 µs at c36299b.
+
+That leaves out the longer query. `BenchmarkCachedSegmentWithToken` times the whole handler with an HS256 token: 8.0 to 10.3 µs against 5.0 to 8.1 µs without, in five runs on a
+busy machine. A gateway there took 117 to 137 µs of CPU time for a cached 4 KiB response, so the difference of the medians is about 3%. Two whole gateways, with and without tokens, were too noisy
+to confirm it: 0.96, 1.01, 1.15 and 1.12 times, over 20,000 alternating requests each.

@@ -2,7 +2,7 @@
 
 ## Problem
 Five audits and the full probe each had their own read of a source: keyframe heads, packets, long subtitles, displaced audio and captions, and for
-MPEG-TS the jumps, the program maps, the sequence headers and a copy by ffmpeg. A study measured 14 reads and 25 CPU seconds for each GB of MPEG-TS, and 1.4 to 2 reads
+MPEG-TS the jumps, the program maps, the sequence headers and a copy by ffmpeg. A first measurement gave 14 reads and 25 CPU seconds for each GB of MPEG-TS, and 1.4 to 2 reads
 for MP4 and Matroska. Live Matroska was only sampled, which [missed joins](bugs/joined-live-matroska-short-part.md).
 
 ## Design

@@ -24,20 +24,21 @@ The tester is a model that wrote none of this code. All runs used real processes
 
 The last two were found by reading the code, and shown only in their tests.
 
-## Open
+## Fixed later
 
-**Slower seeks beside a new original with long GOPs.** Seconds for the cold 720p segment of the default playlist at three positions, with 10 s GOPs of 720p, one worker with four slots:
+**Slower seeks beside a new original with long GOPs:** see [long-gop-fallback.md](long-gop-fallback.md).
 
-| Source | c36299b | Now |
-|---|---|---|
-| HEVC at 2.5 Mbit/s | 0.45, 0.44, 0.58 | 1.39, 1.43, 2.00 |
-| H.264 at 12 Mbit/s | 0.64, 0.72, 0.89 | 1.89, 2.28, 2.48 |
+**A gained HEVC original could cost a stored version.** One open GOP in the middle of a Matroska file superseded a version of c36299b. Its stored URLs kept their bytes, but missing ones
+answered 410. In MP4 the probe found that GOP, and refused the original. The same held for any gained track that no encode can replace, such as Opus.
 
-The renditions are aligned, so one segment is five encodes. Renditions on the grid [froze a switch for 6 s](original-codecs.md#fallback), and a gateway cannot tell
-whether a script will decode the original. `encoded.m3u8` is on the grid, and ffmpeg's user agent got those renditions.
+| Option | Result |
+|---|---|
+| Gain no such track | An encode for every viewer of every stored HEVC title, until a purge |
+| Withdraw the track within the version | Not built: gateways and workers cache manifests, which so far only gain tracks |
+| Check the packets in the scan of the index pass | Not built: a second copy of each codec's checks |
+| **Build every segment with the remuxer first** | Chosen. Up to 64 MiB the upgrade's probe does that, and above it the index pass, which then reads the source again. Not timed |
 
-**A gained HEVC original can cost a stored version.** One open GOP in the middle of a Matroska file superseded a version of c36299b. Its stored URLs kept their bytes, but missing ones
-answered 410. In MP4 the probe found that GOP, and refused the original. Gaining no such original would prevent it, at the cost of an encode for every viewer of every stored HEVC title.
+A new version still samples, since it has few encoded segments to lose. `TestGainedOriginalWithAnOpenGOPKeepsTheStoredVersion` covers both sizes.
 
 ## Not tested
 

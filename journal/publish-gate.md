@@ -60,5 +60,5 @@ Three single-core workers with `--original-digest-only`, on 8 cores of an idle 3
 | cc16ae3d: the gate, and probes without a scan | 2.5, 1.5, 3.2 | 0.42, 0.35, 0.44 | 4, 0, 59 | 18.1, 15.3, 19.1 | 13.2 to 13.8 |
 
 cc16ae3d still runs its scans on the workers' own leases, and no longer reads the AWS profile for each request. Its two worse runs are those in which the VM waited 13 and 22 s for its host's CPUs.
-Wrong guess: that the gate would cost latency here. The study measured 0 late waits without any scan, so it does cost against that, but it sends about as many requests as c36299b.
+Wrong guess: that the gate would cost latency here. An earlier measurement had 0 late waits without any scan, so it does cost against that, but it sends about as many requests as c36299b.
 Probably they now delay only the seek that needs them, and not the probes of other titles; that was not measured.

@@ -128,3 +128,98 @@ The target of 6 ms was missed. In the last profile the ciphers, SHA-256 and syst
 - The check of each keyframe's first macroblocks takes 0.45 ms. Rebuilds now skip it. In the index pass it would also run for the GOPs that nobody plays.
 - Finding the samples in a page of 8,192 takes 0.2 ms, and the S3 client 0.15.
 - Not built: sending the stored ciphertext to the gateway, which saves the second seal of stored bytes, under 3% of that mode's total.
+
+## Wake-ups and index pages
+
+On a busy Xeon VM, where SHA-256 takes 1.1 ms for each MB, 150 viewers at 3 Mbit/s on one worker took 11.0, 10.8 and 11.3 ms for each MB. With these changes, in alternating runs
+of 35 s, they took 10.1, 10.2 and 10.0. The shares are those of one `perf` profile before and after.
+
+| Change | Share of the samples |
+|---|---|
+| 0.5 ms of timer slack. The runtime's monitor thread sleeps for 20 µs after each wake-up of the process | Worker 5.0 to 2.1%, gateway 8.9 to 3.8% |
+| A search in an index page resumes where the previous one ended | 3.4 to about 1% |
+| A packet in the latest load is copied without planning the read-ahead | 8.3 to 5.5%, with the copy |
+
+That is 8%, so the target of 6 ms on an EPYC core remains out of reach by about a tenth (computed). What stands in the way, in percent of each role's samples:
+
+| Role | Cost |
+|---|---|
+| Worker | SHA-256 16, the three passes of AES-GCM 16, socket reads and writes 14, the check of macroblocks 7, the copy and the search for zeros 7, the S3 client 5, opening titles 4 |
+| Gateway | The write 19, unsealing 15, the read 10, statements of demand 5, and net/http for most of the rest |
+
+Untried: decrypting into the segment's buffer, which would replace the copy.
+
+Single runs of the variants: mutual TLS and tokens 10.6, chunks of 64 MiB 9.9, age files 10.4, plain files 8.7, and stored bytes 14.2, with 10 late waits.
+
+## VAES, and what did not help
+
+The machine was a 32-core Xeon (Ice Lake) VM at a load of 60 to 90, where the unchanged code took 10.6 to 15.6 ms for each MB from one minute to the next.
+Alternating runs could not resolve a change: with 120 viewers, 10.7, 15.6 and 15.5 before, and 13.1, 14.1 and 14.2 after. In five of those six, other processes
+delayed the S3 server, admission deferred viewers, and the fixed costs were spread over fewer bytes.
+
+So two builds ran **at the same time on the same cores**, each with its own cluster and 40 to 90 viewers, for 30 to 40 s. Both then meet the same
+noise. A pair counts only if both delivered the same bytes within 3%. From the second row on, the store was on tmpfs, and in the later pairs the nodes had a raised priority.
+
+| Change, against the build without it | Mode | Worker, ms for each MB | Gateway | Kept |
+|---|---|---|---|---|
+| `MADV_HUGEPAGE` on the heap. Its effect on the mappings was not checked | Digests | 8.03 to 7.99 | 3.87 to 3.89 | No |
+| AES-GCM with VAES, in batches of 8 KiB | Digests | 10.36 to 9.87 | 4.91 to 4.63 | |
+| The same in batches of 1 KiB, with prefetches 4 KiB ahead | Digests | 9.58 to 9.13 | 5.08 to 4.78 | Reverted |
+| Each piece is decrypted right after its check, and the seal is in place | Digests | 8.75 to 8.64 | 4.25 to 4.25 | Reverted |
+| Those two rows together, twice | Digests | 7.07 to 6.69, 9.24 to 8.68 | 3.52 to 3.41, 4.44 to 4.22 | |
+| gRPC write buffers of 256 instead of 32 KiB | Bytes | 16.07 to 16.60 | 6.00 to 6.20 | No |
+| The same, and the store's sealed copy is recycled | Bytes | 17.63 to 17.11 | 5.63 to 5.36 | The recycling |
+| All of these but the huge pages | Bytes | 16.00 to 14.79 | 5.29 to 5.14 | |
+| 2 instead of 0.5 ms of timer slack, the only pair of seven that counts | Digests | 9.32 to 8.75 | 4.35 to 3.88 | No |
+
+The result is 5% with digests and 6% with stored bytes, so 6 ms is still missed.
+
+**VAES and the seal in place are reverted; 071826a3 has them.** They put 380 lines of our own, unaudited cryptography, 156 of them assembly, behind every key and every authenticity check.
+5% does not reach the target and does not pay for that. The gain comes for free if `crypto/cipher` adopts those instructions.
+
+- **VAES.** That commit's package `aesgcm` has two assembly loops, for the keystream and for GHASH. Its tests compare it with `crypto/cipher`, which other processors keep.
+  For 1 MiB in the processor's cache, a seal takes 0.21 instead of 0.43 ms, GHASH 0.07 instead of 0.12, and the keystream 0.12 instead of 0.23.
+- Wrong guess: that it would gain 10%. The ciphers went from 16 to 10% of the worker's samples, and from 11 to 8% of the gateway's. A segment exceeds the
+  second-level cache of 1.25 MiB, so the first pass over it waits for memory. Short batches took uncached seals from 0.27 to 0.17 ms in the better of two rounds of a microbenchmark, and gained nothing in the cluster.
+- **The seal in place** needs no room before the segment, because the header follows the tag during the transfer. Stored objects keep their layout.
+- **The recycled copy** halved the worker's page faults, from 13 to 7% of its samples. The gateway's code was equal in that pair, so its 5% show the noise with stored bytes. A cancelled or disconnected
+  write can still be queued, so the copy is recycled only if each write of the only attempt has a receipt.
+- Wrong guess: that system calls made the writes of shards slow. The larger buffer cut the worker's writes from 17,600 to 3,900 in 15 s, and their time stayed: it is the copies.
+- **Timer slack** took the monitor thread from 10 and 11% of the gateway's samples to 7 and 6%, and from 5% of the worker's to 3 or 4%. That is less than the pair suggests.
+  The thread wakes so often only in a mostly idle process, so a saturated gateway would gain little, and every timer would be up to 2 ms late.
+- Stored bytes are sealed twice, but all ciphers together are now 7% of that worker. The second SHA-256, of the ciphertext, is 8%, the writes of shards 8 to 10%, new memory for
+  the erasure code 4%, the copy that joins a pair 2.5%, and the shards' CRC 2.3%. The first follows from the store's format. The third and fourth are untried.
+
+What remains with digests and VAES, in percent of each role's samples at 90 viewers:
+
+| Role | Cost |
+|---|---|
+| Worker | SHA-256 15, socket reads and writes 15, AES-GCM 10, the check of macroblocks 7, the copy and the search for zeros 7, the S3 client 3, the monitor thread 3 |
+| Gateway | The write 17, the scheduler and the monitor thread 13, the read 10, unsealing 8. No other item has more than 2 |
+
+The kernel zeroes each page of a socket buffer before it copies into it, which is a third to a half of a write. Rejected on paper: `splice` and `sendfile` avoid both, but
+the kernel then refers to a buffer until the peer has acknowledged it, and a recycled one would send another title's bytes.
+
+## A cached response of 4 KiB
+
+97a6821 and this code shared one core, each under `wrk -t1 -c128` with 10,000 sessions, in rounds of 4 s. For the first 24 s all sessions are recent, and queue for a turn.
+
+| CPU time over that of 97a6821 | Recent sessions | Afterwards |
+|---|---|---|
+| Before | 1.30 to 1.45 | 1.03, 1.10 |
+| The request's context is created only after 0.1 s in that queue | 1.08 to 1.30 | 1.02 to 1.11 |
+
+The two profiles have the same shape. The write takes 27% and the periodic update of sessions 6%. Most of the rest is net/http, so a ratio of 0.6 needs another server.
+
+On the loaded Xeon VM above, that update took a quarter of the samples in both commits, nearly all in the first loads of each viewer's fields. Those sessions read only ready
+encodes, so they have no demand, and only their next request can change that. A flag in the session now lets the update skip them. Sessions with a statement, an original or an earlier held request gain nothing.
+
+The builds ran at the same time on one core, with `GOMAXPROCS=1`, after one connection had started the 10,000 sessions. A request took 120 to 250 µs.
+
+| CPU time over that of 97a6821, in ten rounds of 4 s | Median | Range |
+|---|---|---|
+| Before | 1.06 | 0.95 to 1.16 |
+| Dormant sessions are skipped | 0.94 | 0.86 to 1.06 |
+| The same, in another run | 0.96 | 0.91 to 1.04 |
+
+When 128 connections start all sessions at once, the first 24 s still cost 1.2 to 1.6 times as much. The gateway then queues them for turns, and in two runs it deferred some.

@@ -12,11 +12,17 @@ An otherwise idle AMD EPYC virtual machine on a shared host. "Steal" is the time
 | | 23b1b89b: indexed, the earlier planner | 1.77, 1.85, 1.52 | 1.53, 1.57, 1.48 | 0.65 to 0.67 |
 | Second machine | c36299b | 2.63, 1.91, 2.08 | 2.19, 1.78, 1.93 | 0.80 to 0.85 |
 | | 68c12056: indexed, the [new planner](split-planner.md) | 1.59, 1.74, 1.68 | 1.50, 1.57, 1.59 | 0.75 to 0.78 |
+| Third machine, `--seed 7` | c36299b | 1.92, 2.08, 1.66 | 1.92, 1.99, 1.71 | 0.71 to 0.89 |
+| | 181d8a7b: unopened | 2.04, 1.88, 2.12 | 1.92, 1.90, 2.00 | 0.75 to 0.81 |
+| | 181d8a7b: indexed | 1.67, 1.61, 2.06 | 1.63, 1.61, 2.28 | 0.76 to 0.97 |
 
 I expected the index alone to lower the p99. It lowered only that of seeks. The second machine was slower relative to its calibration, so the two series do not isolate the planner's gain.
 
+In the third series the medians have ratios of 0.87 indexed and 1.06 unopened, against the required 0.8 and 1. Its steal was 24, 29 and 5 s for c36299b, and 101, 21 and 397 s for
+181d8a7b, whose turns were 1.6 times as long. The pair with equal steal has 0.78 and 0.90. A run has about 250 cold waits, so its p99 is the third longest, and the ranges overlap.
+
 ## Originals
-`playhead-bench originals --arrive-within 30s -- --original-digest-only`, for 50 to 70 s. One run for each row.
+`playhead-bench originals --arrive-within 30s -- --original-digest-only`, for 50 to 70 s. One run for each row, except the last three.
 
 | Commit | Viewers | Gateways | Worker and gateway cores | Steal, s | CPU ms for each MB | Seek p99, s | Late | Rebuffering |
 |---|---|---|---|---|---|---|---|---|
@@ -33,10 +39,16 @@ I expected the index alone to lower the p99. It lowered only that of seeks. The 
 | 619495b7: a pause is no saturation | 5,000 | 3 | 17, 8 | 4 | 8.9 | 1.07 | 3 | 0 |
 | The same with `--share-cache=false` | 5,000 | 3 | | 32 | 8.3 | 0.31 | 0 | 0 |
 | 619495b7 | 5,000 | 3 | | 85 | 9.6 | 5.2 | 3,836 | 0.62% |
+| 4fa48f31: the [transfer window](transfer-window.md), three runs | 5,000 | 1 | 18, 7 | 12, 39, 536 | 8.7, 10.0, 10.7 | 13, 18, 34 | 3,561; 2,480; 28,921 | 0.01%, 0.01%, 31% |
+| 181d8a7b: before it, on another machine | 5,000 | 1 | | 7, 1, 2 | 7.7, 7.2, 7.4 | 0.56, 0.33, 0.34 | 0 | 0 |
+| 9e30134e, alternating with that | 5,000 | 1 | | 1, 11, 1 | 7.0, 7.5, 7.0 | 0.27, 0.46, 0.29 | 0 | 0 |
 
 With several gateways, viewers fail over after 0.6 s without an answer, and the failovers add load. The shared cache may cause the first slow answers: one run without it is no proof.
-The last run also had 15,810 connection errors and 515 `title_not_found`. The generator and the object server share a process, and the server answered 404 for any file that it could not open.
+The last run of 619495b7 also had 15,810 connection errors and 515 `title_not_found`. The generator and the object server share a process, and the server answered 404 for any file that it could not open.
 A lack of descriptors would explain both, but was not confirmed. The server now answers 500 then.
+
+I suspected the window of the late waits of 4fa48f31. The alternating runs show no such regression on a quiet machine, but 181d8a7b did not run on the slower one, so that stays open.
+The third run of 4fa48f31 also ran out of descriptors.
 
 ## Films
 `playhead-bench seeks --seeks 3` on fe8f9e2c, with the film archive made from a generated noisy clip. One run each. Seconds for a must window:

@@ -42,7 +42,7 @@ Ignoring the ETag is no option: chunks share a key, so nothing else prevents a s
 
 A [digest record](block-digests.md) was made under the old ETag, and holds the nonce, the tag and the digest of each block. So a read of blocks no longer sends `If-Match`:
 the digests bind its bytes more strongly. Only the authentication of a chunk without a record needs the ETag. An index pass compares the recorded tag, and a sparse read the nonce.
-Playback waits only 200 ms for a record, so a refusal first reads it again without that timeout. Records belong to a version, so a purge loses them.
+An encode waits only 200 ms for a record, so a refusal first reads it again without that timeout. Records belong to a version, so a purge loses them.
 
 Each refusal was diagnosed with five more requests: 5,264 for one probe. A chunk's diagnosis is now shared for 5 s, without any request. That applies
 only to another ETag. A missing chunk must play as soon as it is back, and the intact blocks of a damaged one still do.

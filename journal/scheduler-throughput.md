@@ -4,11 +4,31 @@
 
 The scheduler tier should hold 200,000 viewers and 1,000 worker connections on 8 cores, and hand out 60,000 claims/s with a
 p99 under 10 ms from demand to claim. The rate is met. **The p99 is missed: 72 to 112 ms, with a median of 1 ms.**
-[docs/scheduling.md](../docs/scheduling.md#throughput) has the table.
 
 `playhead-bench scheduler` runs production shards, routers and workers over loopback TCP. It is the hardest case for the
 protocol: slots are free, so every claim is one pushed message and one report, and nothing is batched. The store is an
 in-memory double, so decoding its event stream is not counted.
+
+## Results
+
+The command was [removed](line-count.md). Commit 49f5527f is the last that has it.
+
+```sh
+taskset -c 8-31 playhead-bench scheduler --shards N --duration 12s
+```
+
+This confines all schedulers to 8 cores of a 32-vCPU AMD EPYC virtual machine. It offers 60,000 claims/s from
+200,000 viewers to 1,000 workers, with no store and no encodes.
+
+| Schedulers | Claims/s | Demand to claim, p50 | p99 | Cores | Memory |
+|---|---|---|---|---|---|
+| 1 | 49,700 | saturated | | 5.1 | 1.6 GB |
+| 2 | 60,000 | 0.8 to 1.4 ms | 72 to 112 ms | 6.0 | 1.7 GB |
+| 4 | 60,000 | 1.3 to 2.5 ms | 79 to 98 ms | 6.3 | 2.2 GB |
+| 8 | 60,000 | 6.4 ms | 136 ms | 5.9 | 3.2 GB |
+
+Ranges cover three runs; other figures are from one. Four schedulers also sustain 100,000 claims/s. With 50,000 viewers and 25,000
+claims/s, two schedulers have a p99 of 5.7 ms.
 
 ## Roofline
 

@@ -82,3 +82,40 @@ Seeds from 5001, which were used for nothing else. The old policy is that of 30b
 `scatter` and `browse` also have 25 and 19% fewer cold waits, because look-ahead is late less often. `arrivals` at 1.5 on 20 workers rebuffers 0.40% instead of 0.44%.
 
 **Large workers do not help the reference archive at 0.89**: the same cores as single workers do better. They are for sources whose pre-roll exceeds the deadline.
+
+## A second search, without a gain
+
+Simulated as above, on 10 to 40 seeds. From 4 to 12 s, 5% of the slot time is the pre-roll of look-ahead work that is claimed a second time, so I expected fewer restarts to help.
+Late waits are for 8 runs. Only pairs within a row share their seeds, and **none of these was kept**.
+
+| Change | Cold p99, s | Late waits |
+|---|---|---|
+| Takeovers and duplicates that look-ahead work can preempt | 2.28 to 2.26 | 76 to 68 |
+| The same, but only must work can; up to three copies, also of later parts | 2.27 to 2.21 | 57 to 65 |
+| Workers keep a suspended run longer, and no allowance for its suspension | 2.27 to 2.23 | 70 to 70 |
+| Most of that, and a wait exponent of 8 around 1.6 s | 2.25 to 2.20 | 74 to 79 |
+| The same on 26 workers | 2.56 to 2.59 | 68 to 76 |
+| All of these, and a weight that falls with the slack of the look-ahead queue | 2.25 to 2.18 | 74 to 99 |
+
+Each gain in the p99 costs late arrivals, while [3% less CPU time](unchanged-frames.md) improves both. Of the waits over 2 s after the first 30 s, three quarters are parts
+that were planned with a high weight, and most of those have a pre-roll that no policy shortens.
+
+## Whole segments in an idle cluster
+
+Beside originals, at a must load of 0.22, 100 machines had a cold p99 of 2.4 to 3.0 s, against 1.4 s for encodes alone at 0.89. The first guess was parts that share a core
+with remuxes. But 30 of the 32 slowest segments had no join, and those that I read had no queue stage: they were whole look-ahead claims.
+A viewer's requests can overtake the demand of its seek. They then
+count as look-ahead work, which a full cluster leaves queued, and an idle one starts at once. The rule that split such a claim had been [deleted](scheduler-ablation.md), because
+every scenario of the ablation was loaded and had no delay.
+
+| `scatter` at 0.22 on 100 workers, 10 seeds | Cold p99 | Late waits in 8 runs |
+|---|---|---|
+| Demand arrives first | 2.20 s | 4 |
+| `--demand-delay 20ms` | 3.26 s | 30 |
+| **The same, and a seek restarts a new claim in parts while slots are spare** | 2.29 s | 4 |
+
+At 0.7 with that delay, five seeds went from 2.30 to 2.13 s. Without the conditions on the claim's age and on spare slots, two bounded tests exceeded their bounds
+(15 late waits for 12, and 4 for 3). The change has not run on machines.
+
+At 0e2a6fe3, seeds 6001 to 6008, which were used for nothing else, give 2.22 s with 80 + 5 late waits on `scatter`, and 2.23 s with 80 + 4 with 5% of the workers paused.
+`browse` gives 2.38 s with 35 + 19. **The target of 2.0 s and 20 is still missed.**

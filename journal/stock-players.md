@@ -265,3 +265,19 @@ so newcomers waited for up to 77 s. Without the rate filter, rebuffering was 3 t
 
 On real processes (3 fake workers on 4 shared cores, `--fake-cost 200ms --fake-gops 8s`, 30 s at a peak load of 0.7, two seeds, one run each), c36299b rebuffered
 3.2 and 1.6%, and this version 0.28 and 1.6%.
+
+## The price of the remaining rebuffering
+
+Simulated `scatter` at 0.89 with the reference archive's costs, 5 seeds. Viewers at rate 2 have 66% of the stall time, and those at 1.5 another 22%.
+Pre-roll and cancelled work take 23% of the slots, which leaves about 1.45 s of media per second for each viewer. 0.2% needs about 1.9. **None of these was kept.**
+
+| Change | Rebuffering | Cold seek p50, p99 |
+|---|---|---|
+| None | 1.84% | 1.11, 2.22 s |
+| Cheap titles and renditions rank as rate 2 first, and others by the probability of each rate: five settings | 1.73 to 1.95% | 1.12, 2.21 to 2.37 s |
+| A soon window of 15 segments | 1.88% | 1.11, 2.29 s |
+| Runs have the intervals of rate 2 | 1.36% | 1.26, 2.63 s |
+| The same, with fewer restarts of suspended runs | 1.12% | 1.23, 2.68 s |
+| `IdleWaitWeight` 0.3, or 0.1 | 1.32%, 1.04% | 1.22, 2.38 s; 1.27, 2.51 s |
+
+I expected the order by cost to halve it. But slides stalled as before, in runs that had slack at rate 1 and were suspended. Every real gain came from splitting seeks less.

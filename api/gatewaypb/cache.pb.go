@@ -282,7 +282,11 @@ type PingResponse struct {
 	// The receiver reaches a scheduler.
 	HasScheduler bool `protobuf:"varint,1,opt,name=has_scheduler,json=hasScheduler,proto3" json:"has_scheduler,omitempty"`
 	// The receiver has a list of all titles.
-	HasTitleList  bool `protobuf:"varint,2,opt,name=has_title_list,json=hasTitleList,proto3" json:"has_title_list,omitempty"`
+	HasTitleList bool `protobuf:"varint,2,opt,name=has_title_list,json=hasTitleList,proto3" json:"has_title_list,omitempty"`
+	// The receiver would start a newcomer now.
+	HasCapacity bool `protobuf:"varint,3,opt,name=has_capacity,json=hasCapacity,proto3" json:"has_capacity,omitempty"`
+	// The time that the receiver's own CPU and links add to a segment. It is absent if the receiver takes no viewers from others.
+	OwnDelayMs    *uint32 `protobuf:"varint,4,opt,name=own_delay_ms,json=ownDelayMs,proto3,oneof" json:"own_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +333,20 @@ func (x *PingResponse) GetHasTitleList() bool {
 		return x.HasTitleList
 	}
 	return false
+}
+
+func (x *PingResponse) GetHasCapacity() bool {
+	if x != nil {
+		return x.HasCapacity
+	}
+	return false
+}
+
+func (x *PingResponse) GetOwnDelayMs() uint32 {
+	if x != nil && x.OwnDelayMs != nil {
+		return *x.OwnDelayMs
+	}
+	return 0
 }
 
 type ListTitlesRequest struct {
@@ -518,10 +536,14 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x06 \x01(\aR\tlastEpoch\"&\n" +
 	"\vPingRequest\x12\x17\n" +
-	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"Y\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\"\xb4\x01\n" +
 	"\fPingResponse\x12#\n" +
 	"\rhas_scheduler\x18\x01 \x01(\bR\fhasScheduler\x12$\n" +
-	"\x0ehas_title_list\x18\x02 \x01(\bR\fhasTitleList\"D\n" +
+	"\x0ehas_title_list\x18\x02 \x01(\bR\fhasTitleList\x12!\n" +
+	"\fhas_capacity\x18\x03 \x01(\bR\vhasCapacity\x12%\n" +
+	"\fown_delay_ms\x18\x04 \x01(\rH\x00R\n" +
+	"ownDelayMs\x88\x01\x01B\x0f\n" +
+	"\r_own_delay_ms\"D\n" +
 	"\x11ListTitlesRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x99\x02\n" +
@@ -585,6 +607,7 @@ func file_gatewaypb_cache_proto_init() {
 	if File_gatewaypb_cache_proto != nil {
 		return
 	}
+	file_gatewaypb_cache_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -39,7 +39,10 @@ func EncodeDemand(id demand.ID, stated demand.Demand) *Demand {
 		SessionState: uint32(stated.Session.State), SegmentCount: stated.SegmentCount, CopiesAudio: stated.CopiesAudio,
 		IsJob: stated.IsJob, SegmentDurationUs: stated.SegmentDuration.Microseconds(),
 		DecodeFactor: stated.CostFactors.Decode, OutputFactor: stated.CostFactors.Output,
-		Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
+		ShortGopSeconds: stated.CostFactors.ShortGOPSeconds, Windows: make([]uint32, 0, valuesPerWindow*len(stated.Windows)),
+	}
+	if pixelCounts := stated.CostFactors.PixelCounts; pixelCounts[0] > 0 {
+		message.PixelCounts = slices.Clone(pixelCounts[:])
 	}
 	for _, track := range stated.Tracks {
 		message.Tracks = append(message.Tracks, uint32(track))
@@ -57,13 +60,16 @@ func (x *Demand) Decode() (demand.Demand, error) {
 		Position: DecodeDuration(x.GetPositionUs()), Age: DecodeDuration(x.GetAgeUs()),
 		SinceSeek: DecodeDuration(x.GetSinceSeekUs()), SegmentDuration: DecodeDuration(x.GetSegmentDurationUs()),
 		SegmentCount: x.GetSegmentCount(), CopiesAudio: x.GetCopiesAudio(), IsJob: x.GetIsJob(),
-		CostFactors: segment.CostFactors{Decode: x.GetDecodeFactor(), Output: x.GetOutputFactor()},
+		CostFactors: segment.CostFactors{
+			Decode: x.GetDecodeFactor(), Output: x.GetOutputFactor(), ShortGOPSeconds: x.GetShortGopSeconds(),
+		},
 		Session: demand.Session{
 			ID: demand.ID(x.GetSessionId()), Client: x.GetClient(), Stage: demand.Stage(x.GetStage()),
 			State: demand.SessionState(x.GetSessionState()),
 		},
 		Windows: make([]demand.Window, 0, len(x.GetWindows())/valuesPerWindow),
 	}
+	copy(stated.CostFactors.PixelCounts[:], x.GetPixelCounts())
 	for _, track := range x.GetTracks() {
 		stated.Tracks = append(stated.Tracks, segment.Track(track))
 	}

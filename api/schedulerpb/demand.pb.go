@@ -120,10 +120,12 @@ type Demand struct {
 	IsJob             bool     `protobuf:"varint,17,opt,name=is_job,json=isJob,proto3" json:"is_job,omitempty"`
 	SegmentDurationUs int64    `protobuf:"varint,18,opt,name=segment_duration_us,json=segmentDurationUs,proto3" json:"segment_duration_us,omitempty"`
 	// segment.CostFactors.
-	DecodeFactor  float32 `protobuf:"fixed32,19,opt,name=decode_factor,json=decodeFactor,proto3" json:"decode_factor,omitempty"`
-	OutputFactor  float32 `protobuf:"fixed32,20,opt,name=output_factor,json=outputFactor,proto3" json:"output_factor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecodeFactor    float32  `protobuf:"fixed32,19,opt,name=decode_factor,json=decodeFactor,proto3" json:"decode_factor,omitempty"`
+	OutputFactor    float32  `protobuf:"fixed32,20,opt,name=output_factor,json=outputFactor,proto3" json:"output_factor,omitempty"`
+	PixelCounts     []uint32 `protobuf:"varint,21,rep,packed,name=pixel_counts,json=pixelCounts,proto3" json:"pixel_counts,omitempty"`
+	ShortGopSeconds float32  `protobuf:"fixed32,22,opt,name=short_gop_seconds,json=shortGopSeconds,proto3" json:"short_gop_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -285,6 +287,20 @@ func (x *Demand) GetDecodeFactor() float32 {
 func (x *Demand) GetOutputFactor() float32 {
 	if x != nil {
 		return x.OutputFactor
+	}
+	return 0
+}
+
+func (x *Demand) GetPixelCounts() []uint32 {
+	if x != nil {
+		return x.PixelCounts
+	}
+	return nil
+}
+
+func (x *Demand) GetShortGopSeconds() float32 {
+	if x != nil {
+		return x.ShortGopSeconds
 	}
 	return 0
 }
@@ -808,7 +824,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\tR\brevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xe5\x04\n" +
+	"generation\"\xb4\x05\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05title\x18\x02 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x16\n" +
@@ -831,7 +847,9 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x06is_job\x18\x11 \x01(\bR\x05isJob\x12.\n" +
 	"\x13segment_duration_us\x18\x12 \x01(\x03R\x11segmentDurationUs\x12#\n" +
 	"\rdecode_factor\x18\x13 \x01(\x02R\fdecodeFactor\x12#\n" +
-	"\routput_factor\x18\x14 \x01(\x02R\foutputFactorJ\x04\b\t\x10\n" +
+	"\routput_factor\x18\x14 \x01(\x02R\foutputFactor\x12!\n" +
+	"\fpixel_counts\x18\x15 \x03(\rR\vpixelCounts\x12*\n" +
+	"\x11short_gop_seconds\x18\x16 \x01(\x02R\x0fshortGopSecondsJ\x04\b\t\x10\n" +
 	"\"b\n" +
 	"\tNodeState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +

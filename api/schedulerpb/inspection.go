@@ -1,6 +1,9 @@
 package schedulerpb
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/client"
@@ -13,8 +16,40 @@ type SchedulerStatus struct {
 	Status client.Status `json:"status"`
 	// MustWaits holds the recent cold must waits.
 	MustWaits histogram.Histogram `json:"must_waits"`
-	// Audiences is keyed by gateway name.
+	// Audiences is keyed by gateway name. SumAudiences moves their ViewerCounts and Figures to Viewers.
 	Audiences map[string]Audience `json:"audiences"`
+	Viewers   Audience            `json:"viewers"`
+}
+
+// SumAudiences keeps the document small in a cluster with many gateways.
+func (s *SchedulerStatus) SumAudiences() {
+	s.Viewers.ViewerCounts = map[string]int{}
+	for name, audience := range s.Audiences {
+		s.Viewers.Figures.Merge(audience.Figures)
+		for id, count := range audience.ViewerCounts {
+			s.Viewers.ViewerCounts[id] += count
+		}
+		s.Audiences[name] = Audience{DeferredCount: audience.DeferredCount, RemuxLimit: audience.RemuxLimit}
+	}
+	s.Viewers.KeepHotTitles()
+}
+
+// ReportedTitleCount exceeds the titles of a status, because gateways and schedulers differ in their most watched ones.
+const ReportedTitleCount = 50
+
+// KeepHotTitles leaves the ReportedTitleCount titles with the most viewers in ViewerCounts.
+func (a *Audience) KeepHotTitles() {
+	ids := a.SortTitles()
+	for _, id := range ids[min(len(ids), ReportedTitleCount):] {
+		delete(a.ViewerCounts, id)
+	}
+}
+
+// SortTitles returns the keys of ViewerCounts, highest count first.
+func (a *Audience) SortTitles() []string {
+	return slices.SortedFunc(maps.Keys(a.ViewerCounts), func(left, right string) int {
+		return cmp.Or(a.ViewerCounts[right]-a.ViewerCounts[left], cmp.Compare(left, right))
+	})
 }
 
 // GatewayReport is the document that a gateway passes to InspectionService.ExchangeReports.
@@ -45,14 +80,16 @@ type Peer struct {
 type ReportReply struct {
 	Departures
 	Peers []Peer `json:"peers"`
+	// GatewayNames lists the gateways that have a demand stream.
+	GatewayNames []string `json:"gateway_names"`
 }
 
 // Audience describes a gateway's viewers who state no demand to a scheduler, such as those of originals.
 type Audience struct {
 	// ViewerCounts is keyed by title ID, and has only the most watched titles.
 	ViewerCounts map[string]int `json:"viewer_counts"`
-	// Waits holds the recent waits for copied segments that were not ready.
-	Waits histogram.Histogram `json:"waits"`
+	// Figures describes the last 30 s of all the gateway's viewers.
+	Figures histogram.Figures `json:"figures,omitzero"`
 	// DeferredCount is the number of sessions that wait for the gateway's own capacity, or for an original.
 	DeferredCount int64 `json:"deferred_count,omitempty"`
 	// RemuxLimit is the client.Status.AdmissionLimit of those that wait for an original, or else empty.
@@ -67,7 +104,7 @@ type Departures struct {
 
 // Departure is a node that left Age ago.
 type Departure struct {
-	// NodeCount is the number of nodes of that role, with those that have left. An earlier release states none.
+	// NodeCount is the number of nodes of that role, with those that have left.
 	NodeCount int `json:"node_count,omitempty"`
 
 	Name    string        `json:"name"`

@@ -189,7 +189,9 @@ type RemuxResponse struct {
 	// The segment.Epoch of the commit, if is_committed.
 	Epoch uint32 `protobuf:"fixed32,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The time that the worker has waited for the commit.
-	CommitTimeUs  int64 `protobuf:"varint,11,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	CommitTimeUs int64 `protobuf:"varint,11,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	// The stage.Times of a request that has built its segments.
+	StagesUs      []uint32 `protobuf:"varint,20,rep,packed,name=stages_us,json=stagesUs,proto3" json:"stages_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *RemuxResponse) GetCommitTimeUs() int64 {
 	return 0
 }
 
+func (x *RemuxResponse) GetStagesUs() []uint32 {
+	if x != nil {
+		return x.StagesUs
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -395,7 +404,7 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\x0estored_digests\x18\b \x03(\fR\rstoredDigestsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
-	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xc3\x03\n" +
+	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xe0\x03\n" +
 	"\rRemuxResponse\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\x12'\n" +
 	"\x0fsegment_lengths\x18\t \x03(\rR\x0esegmentLengths\x12\x18\n" +
@@ -410,7 +419,8 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\fpending_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vpendingScan\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\aR\x05epoch\x12$\n" +
-	"\x0ecommit_time_us\x18\v \x01(\x03R\fcommitTimeUs\"\x0f\n" +
+	"\x0ecommit_time_us\x18\v \x01(\x03R\fcommitTimeUs\x12\x1b\n" +
+	"\tstages_us\x18\x14 \x03(\rR\bstagesUs\"\x0f\n" +
 	"\rProbeResponse\"\x0f\n" +
 	"\rFaultResponse2\xad\x01\n" +
 	"\fRemuxService\x12K\n" +

@@ -71,31 +71,24 @@ type localDefaults struct {
 	seconds                        uint16
 }
 
-func completeLocalCommand(command *cobra.Command, config *localrun.Config, defaults localDefaults) *cobra.Command {
+// addRunFlags adds the flags that all commands of package localrun have. The result validates them and completes config.
+func addRunFlags(command *cobra.Command, config *localrun.Config, defaults localDefaults) (completeConfig func() error) {
 	flags := command.Flags()
 	flags.StringVar(&config.Workload.Name, "workload", "scatter", "name of the trace")
 	flags.StringVar(&config.Program, "program", "", "playhead to measure (default: the one beside this program)")
-	flags.StringVar(&config.Directory, "directory", "",
-		"new directory that keeps the archive, store and logs (default: a temporary one)")
-	flags.StringArrayVar(&config.ClipPaths, "clip", nil, "file that is looped to a title; can be repeated (default: generated ones)")
 	flags.DurationVar(&config.TitleDuration, "title-duration", defaults.titleDuration, "length of each title")
 	flags.StringVar(&config.Format, "format", "chunks", "chunks (AES-256-GCM), age or plain")
 	flags.IntVar(&config.ChunkBytes, "chunk-bytes", 16<<20, "plaintext size of a chunk")
-	flags.BoolVar(&config.IsLocal, "local", false, "read a directory instead of S3")
 	flags.Float64Var(&config.SourceBytesPerSecond, "source-bytes-per-second", 0, "bandwidth of S3 (default: 300e6 for each worker)")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use mutual TLS and tokens")
 	flags.StringVar(&config.Preparation, "prepare", "copy", "copy (the index of one title to all), index, probe or none")
 	coreCounts := flags.StringToInt("cores", nil,
 		fmt.Sprintf("core counts of worker, gateway, store and tools (default: %v of every 32)", defaults.coreShares))
-	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways, which share their cores")
-	seconds := flags.Uint16("seconds", defaults.seconds, "length of the trace")
-	flags.DurationVar(&config.Workload.ArrivalDuration, "arrive-within", defaults.arrivalDuration,
-		"time over which viewers arrive evenly; with 0, most arrive in 10s")
 	flags.Uint64Var(&config.Workload.Seed, "seed", 1, "random seed")
-	reportPath := flags.String("report", os.DevNull, "file for the JSON report of the viewers")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		config.UpArguments, config.Logger, config.Workload.Duration = arguments, newLogger(command), time.Duration(*seconds)*time.Second
-		config.CoreCounts = map[string]int{}
+	return func() error {
+		executable, err := os.Executable()
+		config.Program = cmp.Or(config.Program, filepath.Join(filepath.Dir(executable), "playhead"))
+		config.Logger, config.CoreCounts = newLogger(command), map[string]int{}
 		for index, share := range defaults.coreShares {
 			config.CoreCounts[localrun.CoreUsers[index]] = max(share*runtime.NumCPU()/32, 1)
 		}
@@ -103,9 +96,35 @@ func completeLocalCommand(command *cobra.Command, config *localrun.Config, defau
 			err = cmp.Or(err, validateChoice("cores", role, localrun.CoreUsers), validateCount("cores "+role, count, maxWorkerCount))
 			config.CoreCounts[role] = count
 		}
-		if err := cmp.Or(err, validateChoice("format", config.Format, slices.Sorted(maps.Keys(localrun.Formats))),
-			validateChoice("prepare", config.Preparation, localrun.Preparations), checkWritable(*reportPath),
-			validateCount("chunk-bytes", config.ChunkBytes, maxChunkBytes)); err != nil {
+		paths := []*string{&config.Program, &config.Directory}
+		for index := range config.ClipPaths {
+			paths = append(paths, &config.ClipPaths[index])
+		}
+		for _, path := range paths {
+			if err == nil && *path != "" {
+				*path, err = filepath.Abs(*path)
+			}
+		}
+		return cmp.Or(err, validateChoice("format", config.Format, slices.Sorted(maps.Keys(localrun.Formats))),
+			validateChoice("prepare", config.Preparation, localrun.Preparations),
+			validateCount("chunk-bytes", config.ChunkBytes, maxChunkBytes))
+	}
+}
+
+func completeLocalCommand(command *cobra.Command, config *localrun.Config, defaults localDefaults) *cobra.Command {
+	flags, completeConfig := command.Flags(), addRunFlags(command, config, defaults)
+	flags.StringVar(&config.Directory, "directory", "",
+		"new directory that keeps the archive, store and logs (default: a temporary one)")
+	flags.StringArrayVar(&config.ClipPaths, "clip", nil, "file that is looped to a title; can be repeated (default: generated ones)")
+	flags.BoolVar(&config.IsLocal, "local", false, "read a directory instead of S3")
+	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways, which share their cores")
+	seconds := flags.Uint16("seconds", defaults.seconds, "length of the trace")
+	flags.DurationVar(&config.Workload.ArrivalDuration, "arrive-within", defaults.arrivalDuration,
+		"time over which viewers arrive evenly; with 0, most arrive in 10s")
+	reportPath := flags.String("report", os.DevNull, "file for the JSON report of the viewers")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		config.UpArguments, config.Workload.Duration = arguments, time.Duration(*seconds)*time.Second
+		if err := cmp.Or(completeConfig(), checkWritable(*reportPath)); err != nil {
 			return err
 		}
 		if config.Directory == "" {
@@ -114,18 +133,7 @@ func completeLocalCommand(command *cobra.Command, config *localrun.Config, defau
 		} else {
 			err = os.Mkdir(config.Directory, 0o700)
 		}
-		executable, executableErr := os.Executable()
-		config.Program = cmp.Or(config.Program, filepath.Join(filepath.Dir(executable), "playhead"))
-		paths := []*string{&config.Program, &config.Directory}
-		for index := range config.ClipPaths {
-			paths = append(paths, &config.ClipPaths[index])
-		}
-		for _, path := range paths {
-			if err == nil {
-				*path, err = filepath.Abs(*path)
-			}
-		}
-		if err := cmp.Or(err, executableErr); err != nil {
+		if err != nil {
 			return err
 		}
 		result, err := localrun.Run(command.Context(), *config, command.OutOrStdout())

@@ -7,10 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/credential/token"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
+	"github.com/dimora/playhead/internal/worker/workerclient"
 )
 
 const (
@@ -27,6 +29,8 @@ func newGatewayCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := content.validate(); err != nil {
 				return err
+			} else if config.WorkerSubsetSize == 0 {
+				return errors.New("--worker-subset-size is 0, expected at least 1; 65535 selects all workers")
 			}
 			config.Schedulers, config.Profile = content.schedulers, content.encoder.Profile()
 			return node.Run(command.Context(), "gateway", content.node, func(ctx context.Context, self *node.Node) (err error) {
@@ -58,6 +62,8 @@ func newGatewayCommand() *cobra.Command {
 		"size of a gateway's segment cache; the default is a quarter of the memory limit or of the machine's memory")
 	flags.BoolVar(&config.SharesCache, "share-cache", true, "read ready segments through the caches of the other gateways")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "address for the other gateways (default: a free port)")
+	flags.Uint16Var(&config.WorkerSubsetSize, "worker-subset-size", workerclient.DefaultSubsetSize,
+		"least number of workers to which this gateway sends remuxes; set it equally on all gateways")
 	flags.StringVar(&config.Tokens.KeysPath, "token-keys", "", "file of the keys that verify tokens; makes tokens required")
 	flags.StringVar(&config.Tokens.Provider.KeySetURL, "token-jwks", "", "URL of an identity provider's keys; makes tokens required")
 	flags.StringVar(&config.Tokens.Provider.Issuer, "token-issuer", "", `"iss" claim of that provider's tokens`)
@@ -67,10 +73,13 @@ func newGatewayCommand() *cobra.Command {
 	// It lets any CDN hold protected titles. It is off because it costs CPU time for each byte: see journal/encrypted-delivery.md.
 	flags.BoolVar(&encryptsDelivery, "encrypt-delivery", false, "serve HLS AES-128, whose segments any shared cache may hold")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
+	flags.StringSliceVar(&config.EmbedOrigins, "embed-origins", nil,
+		"other origins whose pages may frame and control /embed/{id}, or * for all (default: those of --cors-origins)")
 	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
 		"addresses or networks of the proxies whose X-Forwarded-For header names the client")
 	flags.BoolVar(&config.RequiresIndex, "require-index", false, "index a title at its first play, and make its viewers wait")
 	flags.StringVar(&config.AccessLogPath, "access-log", "", "file that gets a JSON line for each request, or - for standard output")
+	flags.DurationVar(&config.LateThreshold, "late-threshold", demand.MustDeadline, "log the stages of requests that take longer")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "access-log"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "revoked-tokens"))

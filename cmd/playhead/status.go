@@ -6,9 +6,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/client"
@@ -64,8 +66,8 @@ func describeStatus(text *report, status *client.Status) {
 		gateway.Name, gateway.SessionCount, gateway.HeldRequestCount, gateway.BusyResponsesTotal,
 		humanize.Bytes(uint64(gateway.BytesServedTotal)), time.Duration(gateway.WatchSecondsTotal)*time.Second))
 	if slices.ContainsFunc(store.Members, func(member client.StoreMember) bool { return member.DiskTotalBytes > 0 }) {
-		text.addRow("Store", fmt.Sprintf("%s segments, fault tolerance %d, writable: %t, %s",
-			humanize.Comma(store.SegmentCount), store.FaultTolerance, store.IsWritable, formatForecast(store.SecondsUntilFull)))
+		text.addRow("Store", fmt.Sprintf("%s, fault tolerance %d, writable: %t, %s",
+			english.Plural(int(store.SegmentCount), "segment", ""), store.FaultTolerance, store.IsWritable, formatForecast(&store)))
 	} else {
 		text.addRow("Store", unknownValue)
 	}
@@ -101,11 +103,13 @@ func describeStatus(text *report, status *client.Status) {
 	}
 }
 
-func formatForecast(secondsUntilFull *float64) string {
-	if secondsUntilFull == nil {
+func formatForecast(store *client.StoreStatus) string {
+	if store.IsGrowthUnknown {
+		return "growth unknown"
+	} else if store.SecondsUntilFull == nil {
 		return "not growing"
 	}
-	fullAt := time.Unix(int64(min(max(*secondsUntilFull, 1), math.MaxInt32/2)), 0)
+	fullAt := time.Unix(int64(min(max(*store.SecondsUntilFull, 1), math.MaxInt32/2)), 0)
 	return humanize.RelTime(time.Unix(0, 0), fullAt, "until full", "")
 }
 
@@ -117,6 +121,10 @@ func describeScheduling(text *report, status *client.Status) {
 	} else {
 		text.addRow("Must wait", fmt.Sprintf("p50 %.2fs, p99 %.2fs, max %.2fs over %d cold segments, %d still overdue (promise: %s)",
 			wait.P50, wait.P99, wait.Max, wait.Count, status.OverdueCount, demand.MustDeadline))
+	}
+	if seen := status.Experience; seen.PlaySeconds+seen.StallSeconds > 0 {
+		text.addRow("Viewers", fmt.Sprintf("start-up p50 %.2fs, p99 %.2fs; seek p50 %.2fs, p99 %.2fs; stalls: %d, %.2f%% of the time",
+			seen.Startup.P50, seen.Startup.P99, seen.Seek.P50, seen.Seek.P99, seen.StallCount, 100*seen.RebufferRatio))
 	}
 	text.addRow("Admission", fmt.Sprintf("%d sessions waiting", status.WaitingSessionCount))
 	text.addRow("Worker slots", fmt.Sprintf("%d of %d in use", status.BusySlots, status.WorkerSlots))
@@ -166,6 +174,9 @@ func describeStoreMembers(text *report, members []client.StoreMember) {
 		if state == "repairing" {
 			state += " " + formatShare(member.RepairProgress, 1)
 		}
+		if member.DiskState != "" {
+			state = strings.TrimPrefix(state+", "+member.DiskState, "healthy, ")
+		}
 		if member.IsLeader {
 			state += ", leader"
 		}
@@ -185,5 +196,5 @@ func formatShare(part, total float64) string {
 	if total == 0 {
 		return "0%"
 	}
-	return fmt.Sprintf("%.0f%%", 100*part/total)
+	return fmt.Sprintf("%.0f%%", max(100*part/total, 0))
 }

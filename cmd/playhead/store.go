@@ -15,17 +15,22 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/node"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/cold"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
+// indexCacheDivisor limits the default of --index-cache-size to a share of the memory.
+const indexCacheDivisor = 16
+
 func newStoreCommand() *cobra.Command {
 	var nodeConfig node.Config
 	var id string
 	var peers []string
 	config := store.DefaultConfig
+	config.IndexCacheBytes = int(min(uint64(config.IndexCacheBytes), memory.ReadCapacity()/indexCacheDivisor))
 	command := &cobra.Command{
 		Use:   "store --id ID --peers ID=ADDRESS,... --data-dir DIR",
 		Short: "Run a store node, or change the set of store nodes",
@@ -70,7 +75,7 @@ func newStoreCommand() *cobra.Command {
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
 	command.AddCommand(
 		newStoreInitCommand(), newStoreAddCommand(), newStoreRemoveCommand(), newStoreDeclareLostCommand(), newStoreWaitCommand(),
-		newStoreRetentionCommand(),
+		newStoreRetentionCommand(), newStoreBackupCommand(), newStoreCheckBackupCommand(), newStoreRestoreCommand(),
 	)
 	return command
 }

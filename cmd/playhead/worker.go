@@ -81,7 +81,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.cores, "encode-threads", countCores(), "most threads that one urgent encode may use")
 	flags.BoolVar(&options.usesBFrames, "b-frames", false, "encode new titles with B-frames: fewer bytes, slower cold seeks")
 	flags.BoolVar(&options.prefersQuality, "prefer-quality", false,
-		"decode exactly and use x264's look-ahead: better animation, up to 20% more CPU")
+		"decode exactly and use x264's look-ahead: better animation, more CPU time")
 	flags.BoolVar(&options.usesCoordinator, "publish-via-coordinator", false,
 		"send each segment to one store node: 0.6 times the bytes from this worker, 2.3 times the store's traffic")
 	flags.StringVar(&options.listen, "listen", "",

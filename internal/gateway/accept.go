@@ -154,7 +154,7 @@ func (l *filteringListener) deferStatement(descriptor int, request []byte) bool 
 	if retryDelay == 0 {
 		return false
 	}
-	body, _ := json.Marshal(httpapi.NewDeferredResult(retryDelay))
+	body, _ := json.Marshal(httpapi.NewDeferredResult(l.table, retryDelay))
 	_, _ = unix.Read(descriptor, request) // Unread bytes would turn the close into a reset.
 	// With MSG_MORE, the response and the close share one packet.
 	_ = unix.Send(descriptor, fmt.Appendf(request[:0], "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n"+

@@ -61,6 +61,8 @@ type Config struct {
 	// SharesCache joins the cache with those of the other gateways, which connect to PeerListen. That can be empty.
 	SharesCache bool
 	PeerListen  string
+	// WorkerSubsetSize is workerclient.Pool.SubsetSize.
+	WorkerSubsetSize uint16
 	// Sealer protects what gateways send each other of encrypted titles. It is nil without segment keys.
 	Sealer storeclient.Sealer
 	// Tokens allows every request unless it has keys or a provider.
@@ -69,6 +71,8 @@ type Config struct {
 	DeliveryKeys httpapi.DeliveryKeys
 	// CORSOrigins lists the other origins whose pages may call the API.
 	CORSOrigins []string
+	// EmbedOrigins lists those that may frame the player. If nil, it is CORSOrigins.
+	EmbedOrigins []string
 	// TrustedProxies lists the networks, in CIDR notation, whose X-Forwarded-For header names the client.
 	TrustedProxies []string
 	// RequiresIndex makes the first viewers of a title wait for a read of its whole source, so that no answer depends on unread
@@ -76,17 +80,29 @@ type Config struct {
 	RequiresIndex bool
 	// AccessLogPath is empty by default, because a line costs CPU and disk for every segment: see journal/health.md.
 	AccessLogPath string
+	// LateThreshold is httpapi.Config.LateThreshold.
+	LateThreshold time.Duration
+}
+
+// validateConfig also normalizes the elements of config.CORSOrigins and config.EmbedOrigins.
+func validateConfig(config Config) error {
+	err := errors.Join(normalizeOrigins("--cors-origins", config.CORSOrigins),
+		normalizeOrigins("--embed-origins", config.EmbedOrigins))
+	if config.CacheBytes < MinCacheBytes {
+		err = errors.Join(err, fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, MinCacheBytes))
+	}
+	if config.LateThreshold < 0 {
+		err = errors.Join(err, fmt.Errorf("--late-threshold is %s, expected a positive duration", config.LateThreshold))
+	}
+	return err
 }
 
 // Run serves viewers until ctx is done and the requests in progress have drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
 	tokens, err := startVerifier(ctx, n, config)
 	trustedProxies, proxyErr := parseTrustedProxies(config.TrustedProxies)
-	if err := errors.Join(err, proxyErr, validateOrigins(config.CORSOrigins)); err != nil {
+	if err := errors.Join(err, proxyErr, validateConfig(config)); err != nil {
 		return err
-	}
-	if config.CacheBytes < MinCacheBytes {
-		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, MinCacheBytes)
 	}
 	accessLog, flushAccessLog, err := openAccessLog(config.AccessLogPath, n.Logger)
 	if err != nil {
@@ -109,10 +125,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	components.Go(func() { paceCollector(componentContext, view.CountCacheBytes, sendBudget) })
 	workers := workerclient.NewPool(n.Transport, config.Unsealer, n.Logger)
+	workers.SubsetSize = int(config.WorkerSubsetSize)
 	components.Go(func() { workers.Run(componentContext) })
 	var failures prepare.Failures
 	router, table, err := startSessions(componentContext, &components, view, config.Store, schedulerclient.Config{
 		GatewayName: n.Name, Addresses: config.Schedulers, Transport: n.Transport, Logger: n.Logger, OnWorkers: workers.SetWorkers,
+		OnGateways: workers.SetGateways,
 		OnFailure: func(key segment.Key, err error) {
 			view.FailFetch(key, err)
 			failures.ReportFailure(key, err)
@@ -124,7 +142,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	components.Go(func() { sendBudget.MeasureEgress(componentContext, &table.Egress) })
 	workers.OnDamage = router.ReportDamage
 	resolver := titles.NewResolver(sourcestate.Config{
-		Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store,
+		Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store, TitleIndex: titleIndex,
 	})
 	defer resolver.Close()
 	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
@@ -135,6 +153,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	go monitor.WatchSource(componentContext, config.Catalog, resolver.LoadMountPoints)
 	components.Go(func() { sampleDisks(componentContext, config.Store, forecast) })
 	components.Go(func() { reportAudience(componentContext, router, table, monitor, group) })
+	components.Go(func() { exchangeCapacity(componentContext, table, group, contacts) })
 	defer startReports(router, monitor)()
 
 	api := httpapi.Config{
@@ -142,6 +161,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, Tokens: tokens,
 		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex, DeliveryKeys: config.DeliveryKeys,
 		TitleIndex: titleIndex, Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
+		LateThreshold: config.LateThreshold,
 	}
 	addJobs(componentContext, &api, config.Store, &failures)
 	components.Go(func() { api.Jobs.Run(componentContext) })
@@ -150,8 +170,15 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 // serveAPI returns when ctx is done and the requests in progress have drained.
 func serveAPI(ctx context.Context, n *node.Node, config Config, api httpapi.Config, checkReadiness func() error) error {
+	if config.EmbedOrigins == nil {
+		config.EmbedOrigins = config.CORSOrigins
+	}
+	pages, err := web.NewHandler(config.EmbedOrigins)
+	if err != nil {
+		return err
+	}
 	mux := http.NewServeMux()
-	mux.Handle("/", web.NewHandler())
+	mux.Handle("/", pages)
 	n.RegisterHealthRoutes(mux)
 	httpapi.RegisterRoutes(mux, api)
 	listener, err := n.ListenHTTP(ctx, config.Listen)

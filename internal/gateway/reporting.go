@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/dimora/playhead/api/schedulerpb"
+	"github.com/dimora/playhead/internal/gateway/capacity"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/peercache"
@@ -45,13 +47,25 @@ func sampleDisks(ctx context.Context, store httpapi.Store, forecast *health.Disk
 	}
 }
 
+// exchangeCapacity compares the gateway with the others until ctx is done. group can be nil.
+func exchangeCapacity(ctx context.Context, table *sessions.Table, group *peercache.Group, contacts httpapi.Contacts) {
+	for group != nil && wait.Sleep(ctx, capacity.TickInterval) == nil {
+		// An isolated gateway has no delay only because it serves nobody.
+		isConnected := cmp.Or(contacts.GetClusterContext().Err(), contacts.GetSchedulerLinkContext().Err(),
+			contacts.GetWorkerLinkContext().Err(), contacts.GetSourceLinkContext().Err()) == nil
+		delay, isAvailable := table.GetOwnDelay()
+		table.PeersHaveCapacity.Store(group.ExchangeCapacity(isConnected && table.HasSpareCapacity()))
+		table.PeerDelay.Store(int64(group.ExchangeDelay(delay, isConnected && isAvailable)))
+	}
+}
+
 // reportAudience tells the schedulers of the viewers of originals until ctx is done. It also updates group, which can be nil.
 func reportAudience(
 	ctx context.Context, router *schedulerclient.Router, table *sessions.Table, monitor *health.Monitor, group *peercache.Group,
 ) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
 		audience := schedulerpb.Audience{
-			ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits(),
+			ViewerCounts: table.CountOriginalViewers(), Figures: monitor.Recent.MergeFigures(),
 			DeferredCount: table.EstimateWaitingCount(), RemuxLimit: table.FindRemuxLimit(),
 		}
 		if group == nil {

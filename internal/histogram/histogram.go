@@ -11,8 +11,8 @@ import (
 	"github.com/dimora/playhead/client"
 )
 
-// significantBits bounds the relative error of a quantile by 0.1%.
-const significantBits = 11
+// significantBits bounds the relative error of a quantile by 0.1%. roundedBits is for AddRounded.
+const significantBits, roundedBits = 11, 6
 
 // Histogram is a sparse, mergeable distribution of durations. Quantiles are
 // rounded up and the maximum is exact. The zero value is empty.
@@ -26,6 +26,14 @@ type Histogram struct {
 func (h *Histogram) Add(value time.Duration) {
 	droppedBits := max(bits.Len64(uint64(value))-significantBits, 0)
 	h.addToBucket(value|(1<<droppedBits-1), 1)
+	h.Max = max(h.Max, value)
+}
+
+// AddRounded is Add with whole milliseconds and an error of up to 3%, for histograms that nodes exchange every second.
+func (h *Histogram) AddRounded(value time.Duration) {
+	milliseconds := uint64((value + time.Millisecond - 1).Milliseconds())
+	unit := time.Millisecond << max(bits.Len64(milliseconds)-roundedBits, 0)
+	h.addToBucket((value + unit - 1).Truncate(unit), 1)
 	h.Max = max(h.Max, value)
 }
 

@@ -4,6 +4,7 @@ package localcluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -44,15 +45,18 @@ func startProcess(argv []string, logPath string) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
 	started := &process{Cmd: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
 	started.Stdout, started.Stderr = log, log
 	if err := started.Start(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, log.Close())
 	}
 	go func() {
-		_ = started.Wait()
-		close(started.exited)
+		defer close(started.exited)
+		defer log.Close()
+		// A process that a signal kills writes nothing itself.
+		if err := started.Wait(); err != nil {
+			_ = json.NewEncoder(log).Encode(map[string]any{"time": time.Now(), "msg": "process ended", "status": err.Error()})
+		}
 	}()
 	return started, nil
 }

@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"net/http"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
 	"github.com/dimora/playhead/internal/launcher"
 )
 
-// ScrapeMetrics returns each metric of node, summed over its labels. The value
-// of a histogram is its sample count.
-func ScrapeMetrics(ctx context.Context, node launcher.Node) (map[string]float64, error) {
+// ScrapeFamilies returns the metrics of node by name.
+func ScrapeFamilies(ctx context.Context, node launcher.Node) (map[string]*dto.MetricFamily, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.MetricsURL, nil)
 	if err != nil {
 		return nil, err
@@ -28,6 +28,13 @@ func ScrapeMetrics(ctx context.Context, node launcher.Node) (map[string]float64,
 	if err != nil {
 		return nil, fmt.Errorf("parse the metrics of %s: %w", node.Name, err)
 	}
+	return families, nil
+}
+
+// ScrapeMetrics returns each metric of node, summed over its labels. The value
+// of a histogram is its sample count.
+func ScrapeMetrics(ctx context.Context, node launcher.Node) (map[string]float64, error) {
+	families, err := ScrapeFamilies(ctx, node)
 	values := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
@@ -35,7 +42,7 @@ func ScrapeMetrics(ctx context.Context, node launcher.Node) (map[string]float64,
 				float64(metric.GetHistogram().GetSampleCount())
 		}
 	}
-	return values, nil
+	return values, err
 }
 
 // SumMetric returns the sum of a metric over the nodes of role. It fails if a node lacks the metric.

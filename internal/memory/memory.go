@@ -56,7 +56,7 @@ func (l Limit) ApplyToRuntime() {
 // grows to the size of the live heap, although cached bytes hold no pointers and cost a collection nothing.
 func PaceCollector(ctx context.Context, countCacheBytes func() int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for previous := 100; os.Getenv("GOGC") == "" && wait.Sleep(ctx, pacingInterval) == nil; {
+	for previous := 100; os.Getenv("GOGC") == "" && wait.Sleep(ctx, wait.ComputeTickDelay(pacingInterval)) == nil; {
 		metrics.Read(samples)
 		cacheBytes := countCacheBytes() + bufferpool.CountFreeBytes()
 		if percent := computeGCPercent(int64(samples[0].Value.Uint64()), cacheBytes); percent != previous {

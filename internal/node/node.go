@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
@@ -84,6 +85,9 @@ func (n *Node) ListenHTTP(ctx context.Context, address string) (net.Listener, er
 	return new(net.ListenConfig).Listen(ctx, "tcp", address)
 }
 
+// timerSlack is the time by which the kernel may delay the timers of a gateway or a worker.
+const timerSlack = 500 * time.Microsecond
+
 // Run serves the metrics endpoint and calls runRole, which blocks until its
 // context is done. Cancellation of ctx is a clean shutdown.
 func Run(ctx context.Context, role string, config Config, runRole func(context.Context, *Node) error) error {
@@ -96,6 +100,10 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
 	memory.ReadLimit().ApplyToRuntime()
+	if role == "gateway" || role == "worker" {
+		// This lengthens the 20 µs sleeps of the runtime's monitor thread: see journal/remux-cost.md. It fails only with cgo.
+		_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+	}
 	listener, err := node.ListenHTTP(ctx, config.MetricsListen)
 	if err != nil {
 		return fmt.Errorf("--metrics-listen: %w", err)
@@ -104,9 +112,11 @@ func Run(ctx context.Context, role string, config Config, runRole func(context.C
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveHTTP(groupContext, node.newAdminHandler(listener.Addr()), listener) })
 	group.Go(func() error { return runRole(groupContext, node) })
-	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+	// A role that fails with context.Canceled while ctx is not done has not been asked to stop.
+	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
+	node.Logger.Info("node stopped", "cause", context.Cause(ctx))
 	return nil
 }
 

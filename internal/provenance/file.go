@@ -39,9 +39,6 @@ func (g *Guard) TrackFile(title segment.TitleRef, file source.File) *File {
 	}
 }
 
-// IsStamped reports whether the revision of the file can miss an edit, so that only a provenance reveals one.
-func (f *File) IsStamped() bool { return f.stamped != nil }
-
 // ReadAt implements source.File.
 func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(ctx, buffer, offset)

@@ -60,9 +60,15 @@ func (t Transport) getCredentials() credentials.TransportCredentials {
 	return t.Credentials
 }
 
+// WithRareKeepalives suits a server whose many clients hold no state on it. Its interval exceeds that of the calls that keep
+// connections between workers open, and is below the 30 s after which firewalls and tunnels can drop an idle path.
+func WithRareKeepalives() grpc.ServerOption {
+	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: 25 * time.Second, Timeout: keepaliveTimeout})
+}
+
 // NewServer returns a server without services.
 func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(append(options,
+	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(t.newCredentials(Protocol)),
 		grpc.InTapHandle(refuseMismatch),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
@@ -72,7 +78,7 @@ func (t Transport) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),
-	)...)
+	}, options...)...)
 }
 
 // Dial returns a connection to address that connects on first use and
@@ -118,6 +124,9 @@ type closingListener struct {
 
 func (l closingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
+	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = tcpConnection.SetKeepAlive(false) // gRPC has its own keepalives, and HTTP has an idle timeout.
+	}
 	if err == nil {
 		stop := context.AfterFunc(l.ctx, func() { _ = connection.Close() })
 		time.AfterFunc(handshakeTimeout, func() { stop() })

@@ -16,8 +16,11 @@ import (
 )
 
 // GetStatus implements schedulerpb.InspectionServiceServer.
-func (s *server) GetStatus(_ context.Context, request *schedulerpb.InspectionRequest) (*schedulerpb.Document, error) {
-	return s.buildDocument(request, func(segment.Key) any { return s.buildStatusLocked() })
+func (s *server) GetStatus(_ context.Context, _ *schedulerpb.InspectionRequest) (*schedulerpb.Document, error) {
+	status := readLocked(s, s.buildStatusLocked)
+	status.SumAudiences()
+	encoded, err := json.Marshal(status)
+	return &schedulerpb.Document{Json: encoded}, err
 }
 
 // ExplainSegment implements schedulerpb.InspectionServiceServer.
@@ -25,6 +28,7 @@ func (s *server) ExplainSegment(_ context.Context, request *schedulerpb.Inspecti
 	return s.buildDocument(request, func(key segment.Key) any {
 		explanation := s.dispatcher.ExplainSegment(time.Since(s.startedAt), key)
 		explanation.Scheduler = s.node.Name
+		s.stages.explainSegment(key, &explanation)
 		return explanation
 	})
 }

@@ -34,6 +34,11 @@ func (s *server) ExchangeReports(ctx context.Context, request *schedulerpb.Docum
 				reply.Peers = append(reply.Peers, reported.peer)
 			}
 		}
+		for name, entry := range s.gatewayNodes {
+			if entry.streamCount > 0 {
+				reply.GatewayNames = append(reply.GatewayNames, name)
+			}
+		}
 		reply.Departures = schedulerpb.Departures{
 			Gateways: s.gatewayNodes.exchangeDepartures(now, report.Departures.Gateways, report.DeparturesAge),
 			Workers:  s.workerNodes.exchangeDepartures(now, report.Departures.Workers, report.DeparturesAge),

@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -28,11 +29,40 @@ const (
 var RenditionWork = [len(Renditions)]float64{0.65, 1, 1.7}
 
 // CostFactors relates the work for a title to that for 1080p H.264 at 30 frames a second with the same SourceCosts.
-// A zero field stands for 1.
+// A zero factor stands for 1.
 type CostFactors struct {
 	Decode float32 `json:"decode"`
 	// Output applies to the filters and the encoder.
 	Output float32 `json:"output"`
+	// PixelCounts holds the picture size of each rendition. Zero stands for that of its element of Renditions.
+	PixelCounts [len(Renditions)]uint32 `json:"pixel_counts,omitzero"`
+	// ShortGOPSeconds is the usual time between keyframes, or 0 if that is not less than Duration.
+	ShortGOPSeconds float32 `json:"short_gop_s,omitzero"`
+}
+
+// computeOutputWork interpolates RenditionWork, without decodeWork, at the pixel count of a rendition.
+// Below the lowest step it stays constant. Less would make output cheaper than pre-roll, so that no split would gain.
+func (f CostFactors) computeOutputWork(ordinal int) float64 {
+	getBoxPixels := func(step int) float64 { return float64(Renditions[step].Width * Renditions[step].Height) }
+	pixelCount, upper := max(cmp.Or(float64(f.PixelCounts[ordinal]), getBoxPixels(ordinal)), getBoxPixels(0)), ordinal
+	for upper > 0 && pixelCount <= getBoxPixels(upper-1) {
+		upper--
+	}
+	lower := max(upper-1, 0)
+	slope := (RenditionWork[lower+1] - RenditionWork[lower]) / (getBoxPixels(lower+1) - getBoxPixels(lower))
+	return RenditionWork[upper] - decodeWork - slope*(getBoxPixels(upper)-min(pixelCount, getBoxPixels(upper)))
+}
+
+// FindShortGOP returns CostFactors.ShortGOPSeconds for the sorted times of all keyframes.
+func FindShortGOP(keyframeTimes []time.Duration) float32 {
+	var intervals []time.Duration
+	for index := 1; index < len(keyframeTimes); index++ {
+		intervals = append(intervals, keyframeTimes[index]-keyframeTimes[index-1])
+	}
+	if slices.Sort(intervals); len(intervals) == 0 || intervals[len(intervals)/2] >= Duration-KeyframeMargin {
+		return 0
+	}
+	return float32(intervals[len(intervals)/2].Seconds())
 }
 
 // WorkModel estimates the work of video jobs. Its zero value describes a typical source.
@@ -64,7 +94,7 @@ func (m WorkModel) ComputeSegmentWork(track Track, index uint32) float64 {
 		// Sizes also follow the rate control of the source, so they vary more within a title than the work does.
 		cost.Bytes = (cost.Bytes + m.MeanBytes) / 2
 	}
-	outputWork := RenditionWork[min(track.Ordinal(), len(RenditionWork)-1)] - decodeWork
+	outputWork := m.Factors.computeOutputWork(min(track.ToUnburned().Ordinal(), len(Renditions)-1))
 	return decodeWork*float64(cmp.Or(m.Factors.Decode, 1))*ComputeSizeFactor(cost.Bytes) +
 		outputWork*float64(cmp.Or(m.Factors.Output, 1))*ComputeSizeFactor(min(cost.Bytes, maxOutputBytes))
 }
@@ -82,6 +112,8 @@ type Preroll struct {
 	initialWork, rate float64
 	// keyframeOffset is the time of the segment's last keyframe. It is at most 0 if there is none after the start.
 	keyframeOffset time.Duration
+	// shortGOP, unless it is 0, is the period of keyframes, and phase the time since one at the start of the segment.
+	shortGOP, phase time.Duration
 }
 
 // DescribePreroll returns the Preroll of the segment at index.
@@ -90,7 +122,11 @@ func (m WorkModel) DescribePreroll(index uint32) (described Preroll) {
 	if next, isKnown := m.FindCost(index + 1); isKnown {
 		described.keyframeOffset = Duration - next.Preroll
 	}
-	for cost, _ := m.FindCost(index); cost.Preroll > 0; cost.Preroll -= Duration {
+	cost, _ := m.FindCost(index)
+	if gop := time.Duration(m.Factors.ShortGOPSeconds * float32(time.Second)); cost.Preroll <= gop+KeyframeMargin {
+		described.shortGOP, described.phase = gop, cost.Preroll
+	}
+	for ; cost.Preroll > 0; cost.Preroll -= Duration {
 		index--
 		described.initialWork += m.computePrerollRate(index) * min(cost.Preroll, Duration).Seconds()
 	}
@@ -101,7 +137,9 @@ func (m WorkModel) DescribePreroll(index uint32) (described Preroll) {
 // the segment as late as rounding allows, because a part that starts one frame before it decodes the whole previous GOP.
 func (p Preroll) ComputeStartWork(unit int) float64 {
 	offset := Duration * time.Duration(unit) / PartUnits
-	if p.keyframeOffset > 0 && offset >= p.keyframeOffset+KeyframeMargin {
+	if elapsed := p.phase + offset - KeyframeMargin; p.shortGOP > 0 && elapsed >= p.shortGOP {
+		return startupWork + p.rate*min(elapsed%p.shortGOP+KeyframeMargin, p.shortGOP).Seconds()
+	} else if p.keyframeOffset > 0 && offset >= p.keyframeOffset+KeyframeMargin {
 		return startupWork + p.rate*(offset-p.keyframeOffset).Seconds()
 	}
 	return startupWork + p.initialWork + p.rate*offset.Seconds()

@@ -21,6 +21,7 @@ import (
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/placement"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // RecordWatchedTitles implements storepb.AdminServiceServer.
@@ -76,13 +77,24 @@ func (s *server) RetireTitles(ctx context.Context, request *storepb.RetireTitles
 	return &storepb.Empty{}, err
 }
 
-// WaitReclaimed implements storepb.AdminServiceServer.
+// WaitReclaimed implements storepb.AdminServiceServer. It ends at the removal of this node, which then frees nothing more.
 func (s *server) WaitReclaimed(
 	ctx context.Context, request *storepb.WaitReclaimedRequest,
-) (*storepb.WaitReclaimedResponse, error) {
+) (_ *storepb.WaitReclaimedResponse, err error) {
 	if err := s.requireQuorum(ctx); err != nil {
 		return nil, err
 	}
+	isRemoved := func() bool { return s.index.GetState().RemovedNodes.Contains(s.config.ID) }
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if cancel(); err != nil && isRemoved() {
+			err = markUnavailable(errors.New("the node was removed from the store"))
+		}
+	}()
+	go func() {
+		defer cancel()
+		_ = wait.NewBackoff(stateRefreshInterval, stateRefreshInterval).Retry(ctx, isRemoved) // It fails only after the call has ended.
+	}()
 	var erasures errgroup.Group
 	if request.ErasesValues {
 		erasures.Go(func() error { return s.eraseRetiredValues(ctx) })

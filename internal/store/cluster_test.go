@@ -158,7 +158,14 @@ func startNodes(nodes ...*testNode) {
 			n.environment.Transport.DialContext = n.dialContext
 		}
 		listener := n.port.newListener()
-		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, listener)) })
+		openListener := func() (net.Listener, error) {
+			if listener.closed.Err() != nil {
+				listener.cancel()
+				listener = n.port.newListener()
+			}
+			return listener, nil
+		}
+		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, openListener)) })
 	}
 }
 

@@ -36,6 +36,8 @@ type fleet struct {
 	deferrableRatio float64
 	// slack, if positive, is what those publishes have instead.
 	slack time.Duration
+	// goodputTolerance is the error that checkOverload allows fleetPhase.goodput, but not fittedGoodput.
+	goodputTolerance float64
 
 	workers        []*simulatedWorker
 	workerHosts    []*simulatedHost
@@ -52,7 +54,10 @@ type fleet struct {
 
 // fleetPhase describes the publishes that committed in one interval.
 type fleetPhase struct {
-	goodput                         float64
+	// fittedGoodput is the least-squares slope of the committed bytes. Unlike goodput,
+	// it hardly depends on whether a batch commits just before or just after an end of the interval.
+	goodput, fittedGoodput          float64
+	commitTimes                     []time.Time
 	urgentLatencies, slackLatencies []time.Duration
 	// commitCounts is indexed by k.
 	commitCounts [fullDataShardCount + 1]int
@@ -133,6 +138,7 @@ func (f *fleet) publishSegment(ctx context.Context, worker *simulatedWorker, tit
 	f.committedBytes.Add(int64(entry.Size))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.phase.commitTimes = append(f.phase.commitTimes, time.Now())
 	f.phase.commitCounts[entry.Placement.DataShardCount]++
 	if content.Slack > 0 {
 		f.phase.slackLatencies = append(f.phase.slackLatencies, time.Since(startTime))
@@ -160,6 +166,10 @@ func (f *fleet) measurePhase(name string, duration time.Duration) fleetPhase {
 	}
 	phase := f.takePhase()
 	phase.goodput, phase.maxHeldBytes = float64(f.committedBytes.Load()-startBytes)/duration.Seconds(), maxHeldBytes
+	for _, commitTime := range phase.commitTimes {
+		ageRatio := time.Since(commitTime).Seconds() / duration.Seconds()
+		phase.fittedGoodput += 6 * ageRatio * (1 - ageRatio) * float64(len(f.data)) / duration.Seconds()
+	}
 	f.t.Logf("%s: %.2f MB/s, latency p50 %v, p99 %v, max %v, commits by k %v, up to %.1f MB in a node and its link", name,
 		phase.goodput/1e6, phase.getLatency(50), phase.getLatency(99), phase.getLatency(100), phase.commitCounts[1:], maxHeldBytes/1e6)
 	return phase

@@ -29,7 +29,9 @@ const (
 // checkOverload requires minRooflineRatio of roofline, with no object below dataShardCount.
 func (f *fleet) checkOverload(roofline float64, dataShardCount int) fleetPhase {
 	phase := f.measurePhase("overload", measurementInterval)
-	assert.GreaterOrEqual(f.t, phase.goodput, minRooflineRatio*roofline)
+	f.t.Logf("fitted goodput: %.2f MB/s", phase.fittedGoodput/1e6)
+	assert.GreaterOrEqual(f.t, phase.fittedGoodput, minRooflineRatio*roofline)
+	assert.GreaterOrEqual(f.t, phase.goodput, minRooflineRatio*roofline-f.goodputTolerance)
 	phase.checkDataShardCount(f.t, dataShardCount)
 	assert.Less(f.t, phase.maxHeldBytes, maxBufferedBytes)
 	capacity := f.client.GetPublishCapacity()
@@ -234,6 +236,9 @@ func (f *fleet) startProcessorOverload() (roofline float64) {
 func TestSaturatedProcessors(t *testing.T) {
 	runFleet(t, func(_ *testing.T, f *fleet) {
 		roofline := f.startProcessorOverload()
+		// The publishes that have passed that queue and wait for their commit vary by less than this count.
+		const uncommittedCountRange = 30
+		f.goodputTolerance = float64(uncommittedCountRange*len(f.data)) / measurementInterval.Seconds()
 		f.checkOverload(roofline, fullDataShardCount)
 		f.checkRecovery(roofline)
 	})

@@ -76,8 +76,10 @@ func (s *server) refreshState() {
 		s.logger.Warn("the set of slow store nodes changed", "nodes", fmt.Sprintf("%d", model.NodeSet(state.SlowNodes).ListIDs()))
 	}
 	if previous.GetLeaderId() != 0 && state.LeaderId == 0 {
-		_, outbound := s.exchange.GetQueues()
-		outbound.DrainLink(electionDuration) // Each message of the election would wait behind the reads.
+		// Each message of the election would wait behind the shards.
+		inbound, outbound := s.exchange.GetQueues()
+		inbound.DrainLink(electionDuration)
+		outbound.DrainLink(electionDuration)
 	}
 	if previous.GetDiskFault() == "" && state.DiskFault != "" {
 		s.logger.Error("the disk is failing", "fault", state.DiskFault)

@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -59,6 +60,21 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 }
 
+// tickPhase keeps the ticks of different processes apart.
+var tickPhase = rand.N(time.Second)
+
+// SleepUntilTick waits for the next multiple of interval, and returns its number. Periodic tasks that use it share
+// the wake-ups of the process, each of which costs more CPU time than most tasks, and interrupts an encode.
+func SleepUntilTick(ctx context.Context, interval time.Duration) (tick int, _ error) {
+	delay := ComputeTickDelay(interval)
+	return int((time.Duration(time.Now().UnixNano()) + tickPhase + delay) / interval), Sleep(ctx, delay)
+}
+
+// ComputeTickDelay returns the time for which SleepUntilTick would wait.
+func ComputeTickDelay(interval time.Duration) time.Duration {
+	return interval - (time.Duration(time.Now().UnixNano())+tickPhase)%interval
+}
+
 // Backoff yields delays that double after each use. Each is randomized by up to
 // half of its value, so that callers that failed together do not retry together.
 type Backoff struct{ backoff.ExponentialBackOff }
@@ -81,4 +97,20 @@ func (b *Backoff) Retry(ctx context.Context, attempt func() bool) error {
 		}
 	}
 	return nil
+}
+
+// RunRounds sleeps and calls runRound until ctx is done, and skips the rounds in which canRun returns false.
+// The delay grows only after consecutive failures, which it passes to onFailure.
+func (b *Backoff) RunRounds(
+	ctx context.Context, canRun func() bool, runRound func(context.Context) error, onFailure func(error),
+) {
+	for b.Sleep(ctx) == nil {
+		if !canRun() {
+			b.Reset()
+		} else if err := runRound(ctx); err == nil {
+			b.Reset()
+		} else if ctx.Err() == nil {
+			onFailure(err)
+		}
+	}
 }

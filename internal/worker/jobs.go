@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
@@ -33,10 +34,10 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	if started.Track == segment.TrackManifest && w.remuxShare > lightRemuxShare {
 		ctx = source.PreferFewRequests(ctx)
 	}
-	timer := startStageTimer(started, stageOpen)
+	timer := startStageTimer(started, stage.Open)
 	control := &job{cancel: cancel, timer: timer}
 	w.jobs[started.ID] = control
-	if started.Track.Kind() != segment.KindMetadata && started.Part.Start == 0 {
+	if kind := started.Track.Kind(); kind != segment.KindMetadata && kind != segment.KindImage && started.Part.Start == 0 {
 		w.encodesStarted[started.Tier].Inc()
 	}
 	if !started.Part.IsWhole() {
@@ -63,7 +64,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 			w.update(func(now time.Duration) { busyTime = w.manager.GetBusyTime(now, started.ID) })
 			return busyTime
 		},
-		OnOpened: func() { w.update(func(time.Duration) { timer.advancePhase(stageEncode) }) },
+		OnOpened: func() { w.update(func(time.Duration) { timer.advancePhase(stage.Encode) }) },
 		OnBlocked: func(isBlocked bool) {
 			w.update(func(now time.Duration) {
 				timer.recordElapsed()
@@ -71,16 +72,17 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 				w.manager.HandleBlocked(now, started.ID, isBlocked)
 			})
 		},
-		OnEncoded: func(_ uint32, encodedPart []byte) {
+		OnEncoded: func(index uint32, encodedPart []byte) {
 			if encodedPart != nil {
 				w.parts.AddPart(partID, encodedPart)
 				partID++
 			}
 			w.update(func(now time.Duration) {
 				if encodedPart != nil {
-					w.reportStagesLocked(timer)
+					w.reportStagesLocked(timer, index)
+				} else {
+					timer.startPublish(index)
 				}
-				timer.advancePhase(stagePublish)
 				if w.manager.HandleEncoded(now, started.ID) && encodedPart == nil {
 					w.encodesStarted[started.Tier].Inc()
 				}
@@ -104,12 +106,12 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 // StartJoin implements slots.Effects.
 func (w *worker) StartJoin(started claim.Join) {
 	w.joinsStarted.Inc()
-	timer := startStageTimer(started.Claim, stageTransfer)
+	timer := startStageTimer(started.Claim, stage.Transfer)
 	task := executor.Task{
 		Title: started.Title, Track: started.Track, Segments: started.Segments,
-		OnEncoded: func(uint32, []byte) {
+		OnEncoded: func(index uint32, _ []byte) {
 			w.update(func(time.Duration) {
-				timer.advancePhase(stagePublish)
+				timer.startPublish(index)
 				w.manager.HandleJoined(started.ID)
 			})
 		},
@@ -120,7 +122,7 @@ func (w *worker) StartJoin(started claim.Join) {
 		defer cancel()
 		var err error
 		if task.PartsToJoin, err = w.parts.CollectParts(ctx, started.Parts); err == nil {
-			timer.advancePhase(stageJoin)
+			timer.advancePhase(stage.Join)
 			err = w.executor.Execute(ctx, task)
 		}
 		if err != nil {
@@ -133,7 +135,8 @@ func (w *worker) handlePublished(owner *stageTimer, index uint32, err error) {
 	w.logFailure(w.lifetime, owner.Claim, err)
 	w.update(func(now time.Duration) {
 		w.manager.HandlePublished(now, owner.ID, index, convertStoreOutage(err))
-		w.reportStagesLocked(owner)
+		w.reportStagesLocked(owner.publishes[index], index)
+		delete(owner.publishes, index)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
@@ -75,7 +76,9 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	} else {
 		s.load.requestCount.Add(1)
 	}
-	response, err := buildSegment(ctx, request)
+	var trace stage.Trace
+	trace.EnterStage(stage.RemuxQueue)
+	response, err := buildSegment(stage.WithTrace(ctx, &trace), request)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
@@ -87,6 +90,9 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 			err = problem.Errorf(problem.Busy, "%w", err) // The store has not answered.
 		}
 		return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.GetCode(err)), Message: err.Error()}}, nil
+	}
+	if len(response.GetSegments()) > 0 {
+		response.StagesUs = new(trace.GetTimes()).EncodeMicroseconds()
 	}
 	for _, data := range response.GetSegments() {
 		s.remuxCount.Inc()

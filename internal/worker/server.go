@@ -19,7 +19,7 @@ func (w *worker) serveNodes(config Config) {
 	remuxes := newRemuxServer(w, config)
 	transport, stopRemuxes := w.node.Transport.ServeHTTP(workerpb.RemuxHandler(remuxes.Remux))
 	defer stopRemuxes()
-	server := transport.NewServer(grpc.WriteBufferSize(writeBufferBytes))
+	server := transport.NewServer(grpc.WriteBufferSize(writeBufferBytes), rpc.WithRareKeepalives())
 	remuxes.onFault = func(message string) {
 		w.update(func(time.Duration) { w.remuxFaults = slices.Repeat([]string{message}, len(w.remuxFaults)) })
 	}

@@ -4,108 +4,107 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 )
 
-// stage is what a claim is doing until its first segment is ready, or its part is encoded.
-type stage int
+// maxUnreportedCount bounds worker.unreportedStages, which keeps those whose scheduler has disconnected.
+const maxUnreportedCount = 1024
 
-const (
-	stageQueue stage = iota
-	stageOpen
-	stageRead
-	stageEncode
-	stageSuspended
-	stageScan
-	stageTransfer
-	stageJoin
-	stagePublish
-	stageCount
-)
+// claimedSegment identifies the outcomes of one segment of a claim.
+type claimedSegment struct {
+	id    claim.ID
+	index uint32
+}
 
-var stageNames = [stageCount]string{"queue", "open", "read", "encode", "suspended", "scan", "transfer", "join", "publish"}
-
-// stageTimer measures the stages of one claim. The worker's mutex guards it.
+// stageTimer measures the stages of one segment or part of a claim. The worker's mutex guards it.
 type stageTimer struct {
 	claim.Claim
-	durations [stageCount]time.Duration
-	// phase is stageCount once the timer has ended. isBlocked, isSuspended and isHeld subdivide stageEncode.
-	phase                          stage
+	durations stage.Times
+	// phase is stage.None once the timer has ended. isBlocked, isSuspended and isHeld subdivide stage.Encode.
+	phase                          stage.Stage
 	isBlocked, isSuspended, isHeld bool
 	changedAt                      time.Time
+	// publishes holds the timers of the encoded segments, by index.
+	publishes map[uint32]*stageTimer
 }
 
-func newStageHistogram(metrics promauto.Factory) *prometheus.HistogramVec {
-	histogram := metrics.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "playhead_worker_stage_seconds", Help: "Time that a must claim spends in a stage, up to its first segment.",
-		Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
-	}, []string{"stage"})
-	for _, name := range stageNames {
-		histogram.WithLabelValues(name)
-	}
-	return histogram
-}
-
-func startStageTimer(timed claim.Claim, phase stage) *stageTimer {
-	timer := &stageTimer{Claim: timed, phase: phase, changedAt: time.Now()}
-	if phase == stageOpen {
-		timer.durations[stageQueue] = max(timed.Age, 0)
+func startStageTimer(timed claim.Claim, phase stage.Stage) *stageTimer {
+	timer := &stageTimer{Claim: timed, phase: phase, changedAt: time.Now(), publishes: map[uint32]*stageTimer{}}
+	if phase == stage.Open {
+		timer.durations[stage.Queue] = max(timed.Age, 0)
 	}
 	return timer
+}
+
+// startPublish passes the times of the segment at index to a timer in t.publishes. t continues with the next segment.
+func (t *stageTimer) startPublish(index uint32) {
+	published := *t
+	published.advancePhase(stage.Publish)
+	t.publishes[index], t.durations, t.changedAt = &published, stage.Times{}, published.changedAt
 }
 
 // recordElapsed must precede each change of the timer's state.
 func (t *stageTimer) recordElapsed() {
 	current, now := t.phase, time.Now()
 	switch {
-	case current != stageEncode:
+	case current != stage.Encode:
 	case t.isHeld:
-		current = stageScan
+		current = stage.Scan
 	case t.isSuspended:
-		current = stageSuspended
+		current = stage.Suspended
 	case t.isBlocked:
-		current = stageRead
+		current = stage.Read
 	}
-	if current < stageCount {
+	if current < stage.None {
 		t.durations[current] += now.Sub(t.changedAt)
 	}
 	t.changedAt = now
 }
 
 // advancePhase reports whether phase follows the current one.
-func (t *stageTimer) advancePhase(phase stage) (isNew bool) {
+func (t *stageTimer) advancePhase(phase stage.Stage) (isNew bool) {
 	t.recordElapsed()
 	isNew, t.phase = phase > t.phase, max(t.phase, phase)
 	return isNew
 }
 
-// reportStagesLocked ends timer. Only the first call has an effect.
-func (w *worker) reportStagesLocked(timer *stageTimer) {
-	if !timer.advancePhase(stageCount) {
+// reportStagesLocked ends timer, which is that of the segment at index or nil. Only the first call has an effect.
+func (w *worker) reportStagesLocked(timer *stageTimer, index uint32) {
+	if timer == nil || !timer.advancePhase(stage.None) {
 		return
 	}
-	for index, duration := range timer.durations {
-		if duration > 0 && timer.Tier == demand.Must && !timer.Track.IsScan() && timer.Track != segment.TrackIndexRecord {
-			w.stageSeconds.WithLabelValues(stageNames[index]).Observe(duration.Seconds())
-		}
+	if len(w.unreportedStages) >= maxUnreportedCount {
+		clear(w.unreportedStages)
 	}
-	if !w.node.Logger.Enabled(w.lifetime, slog.LevelDebug) {
+	if timer.Tier != demand.Background {
+		w.unreportedStages[claimedSegment{timer.ID, index}] = timer.durations
+	}
+	if index != timer.Segments.Start {
 		return
+	} else if timer.Tier == demand.Must && !timer.Track.IsScan() && timer.Track != segment.TrackIndexRecord {
+		w.stageSeconds.ObserveTimes(timer.durations)
 	}
-	attributes := []any{
-		"title", timer.Title.ID, "track", timer.Track.String(), "index", timer.Segments.Start, "segment_count", timer.Segments.Len(),
-		"part", []int{int(timer.Part.Start), int(timer.Part.End)}, "next_part_count", len(timer.NextParts),
-		"age_ms", timer.Age.Milliseconds(), "estimate_ms", timer.Cost.Milliseconds(),
+	if w.node.Logger.Enabled(w.lifetime, slog.LevelDebug) {
+		w.node.Logger.Debug("claim stages",
+			"title", timer.Title.ID, "track", timer.Track.String(), "index", index, "segment_count", timer.Segments.Len(),
+			"part", []int{int(timer.Part.Start), int(timer.Part.End)}, "next_part_count", len(timer.NextParts),
+			"age_ms", timer.Age.Milliseconds(), "estimate_ms", timer.Cost.Milliseconds(), "stages_ms", timer.durations.MapMilliseconds())
 	}
-	for index, duration := range timer.durations {
-		if duration > 0 {
-			attributes = append(attributes, stageNames[index]+"_ms", duration.Milliseconds())
-		}
+}
+
+// attachStages adds the times of the ended timers to the outcomes in message, which encodes report.
+func (w *worker) attachStages(report claim.Report, message *schedulerpb.Report) {
+	for offset, outcome := range report.Outcomes {
+		w.update(func(time.Duration) {
+			id := claimedSegment{outcome.ID, outcome.Key.Index}
+			if times, isFound := w.unreportedStages[id]; isFound {
+				message.Outcomes[offset].StagesUs = times.EncodeMicroseconds()
+				delete(w.unreportedStages, id)
+			}
+		})
 	}
-	w.node.Logger.Debug("claim stages", attributes...)
 }

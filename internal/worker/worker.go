@@ -23,6 +23,7 @@ import (
 	"github.com/dimora/playhead/internal/rpc/stream"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/worker/executor"
 	"github.com/dimora/playhead/internal/worker/parts"
 	"github.com/dimora/playhead/internal/worker/slots"
@@ -78,7 +79,9 @@ type worker struct {
 	startedAt                  time.Time
 	encodesStarted             [demand.TierCount]prometheus.Counter
 	partsStarted, joinsStarted prometheus.Counter
-	stageSeconds               *prometheus.HistogramVec
+	stageSeconds               *stage.Histogram
+	// unreportedStages holds the times of each ended stageTimer until its outcome is sent.
+	unreportedStages map[claimedSegment]stage.Times
 	// lifetime ends after the drain. It bounds everything in goroutines.
 	lifetime   context.Context
 	goroutines sync.WaitGroup
@@ -140,16 +143,18 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
 		remuxFaults: make([]string, len(config.Schedulers)),
 		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
-		stalls:      config.Stalls,
+		stalls:      config.Stalls, unreportedStages: map[claimedSegment]stage.Times{},
 		scanResults: map[*claim.ScanDemand]chan<- claim.ScanResult{}, unclaimedScans: map[segment.TitleVersion]bool{},
-		peers: peerList{onChange: config.OnPeers, byScheduler: map[int]map[string]bool{}},
+		peers: peerList{onChange: config.OnPeers, byScheduler: map[int]*schedulerPeers{}},
 	}
 	created.manager = slots.NewManager(slots.Config{
 		Name: self.Name, SlotCount: config.Slots, CoreCount: config.Cores,
 		SchedulerCount: len(config.Schedulers), Settings: config.Settings,
 	}, created)
 	metrics := promauto.With(self.Metrics)
-	created.stageSeconds = newStageHistogram(metrics)
+	created.stageSeconds = stage.NewHistogram("playhead_worker_stage_seconds",
+		"Time that a must claim spends in a stage, up to its first segment.", stage.Queue, stage.Publish)
+	self.Metrics.MustRegister(created.stageSeconds)
 	encodesStarted := metrics.NewCounterVec(
 		prometheus.CounterOpts{Name: "playhead_encodes_started_total", Help: "Segment encodes started."}, []string{"tier"})
 	for tier := range created.encodesStarted {

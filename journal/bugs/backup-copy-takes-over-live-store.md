@@ -1,6 +1,6 @@
 # A backup that was started elsewhere destroyed newer segments of the live store
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** The copies had only each other in `--peers` and started 3 s apart. All live nodes became inactive, and 12 of 24
 ready segments were destroyed.

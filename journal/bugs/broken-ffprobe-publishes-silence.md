@@ -1,6 +1,6 @@
 # A failing ffprobe stored silence at a channel change
 
-Found by an independent tester (a model) of leads. With ffprobe unloadable, 90 of 94 frames of a 5.1 passage in a stereo track
+Found by an independent tester (a model) of suspected bugs. With ffprobe unloadable, 90 of 94 frames of a 5.1 passage in a stereo track
 were silent, with status 200.
 
 **Cause.** `tryInputs` took the failure of the channel analysis for a decoding failure, and went on with the unrepaired packets.

@@ -8,7 +8,7 @@
 | A history without an audit passed | It fails, as does an audit that left out a ready segment | TestHistoryNeedsACompleteAudit |
 | A failed fetch of a ready segment was no violation | It violates P1, unless the store is out, a gateway is faulty, or a store fault overlaps a repair | TestReadySegmentMayFailOnlyInAnOutageOrOnAFaultyGateway |
 | A fault of any two workers was an outage | It is one only if the rest is above 90% load | TestLossOfWorkersIsAnOutageOnlyAboveThePromisedLoad |
-| CI judged neither P4 nor P6 | Two runs do, with no other test beside them | TestTimingPromisesHoldUnderFaults |
+| CI judged neither P4 nor P6 | Two runs do, beside no test that runs ffmpeg or a browser | TestTimingPromisesHoldUnderFaults |
 
 **Why the chaos runs missed the partial faults of a store node.** A one-way cut dropped all packets of one direction, which ends TCP in both.
 Only syncs stalled, never reads. No node changed its address. Random faults last at most 6 s, and a gateway holds a request for 8 s, so

@@ -1,6 +1,6 @@
 # A reset of ffmpeg's source connection stored frozen video or silence
 
-Found by an independent tester (a model) of encoder. After a firewall rule reset loopback connections for 0.3 s, 27 to 42 of a
+Found by an independent tester (a model) of the encoder. After a firewall rule reset loopback connections for 0.3 s, 27 to 42 of a
 segment's 50 frames repeated one frame, and audio was silent for 9 to 19 s, with status 200.
 
 **Cause.** ffmpeg takes a failed read for the end of its input, and the filters pad the rest. Its HTTP client logs nothing for a

@@ -1,6 +1,6 @@
 # A node whose shard files were gone reported `healthy`
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** After the files of one running node were deleted, `store wait` succeeded. The loss of one more node destroyed 49
 to 51 of 60 segments.

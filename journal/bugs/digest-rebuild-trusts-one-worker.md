@@ -1,6 +1,6 @@
 # One worker's damaged copy made digest-only segments answer 422
 
-Found by an independent tester (a model) of encoder. The intact worker was never asked.
+Found by an independent tester (a model) of the encoder. The intact worker was never asked.
 
 **Cause.** Only the gateway compared the digest, after it had accepted the answer, so a mismatch was no failure of that worker.
 

@@ -1,6 +1,6 @@
 # A node whose disk failed or stalled every write stayed `healthy`
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** `status --check` and `store wait` exited with 0, and stopping one other node stopped all publishes.
 

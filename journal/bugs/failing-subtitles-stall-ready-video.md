@@ -1,6 +1,6 @@
 # Failing subtitle segments stall ready video
 
-**Found by** an independent tester (a model) of the clients. It breaks R8. The tester saw it in 6 of 8 runs, and in 0 of 10 on 97a6821.
+**Found by** an independent tester (a model) of the clients. The tester saw it in 6 of 8 runs, and in 0 of 10 on 97a6821.
 
 **Symptom.** In a source outage, with all video and audio ready and the embedded subtitles missing, the built-in player played 2 to 12 s in 20 s.
 

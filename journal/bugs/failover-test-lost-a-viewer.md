@@ -6,4 +6,4 @@
 - **Fix:** the earlier workload is back, unchanged, as a test that runs alone. It passed 2 of 2 runs that shared three cores. The variants
   with one viewer stay, because they hold at any speed.
 - **Cost:** 40 s of CI.
-- **Test:** `TestTwoPlayingSessionsKeepTheirAdmissionThroughFailovers` in e2e.
+- **Test:** `TestTimingPromisesHoldUnderFaults/two-playing-sessions` in e2e.

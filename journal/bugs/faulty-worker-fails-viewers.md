@@ -1,6 +1,6 @@
 # One faulty worker failed viewers while the healthy one was busy
 
-Found by an independent tester (a model) of encoder. Three of eight seeks got 500, 502 or a permanent 422.
+Found by an independent tester (a model) of the encoder. Three of eight seeks got 500, 502 or a permanent 422.
 
 **Cause.** After 2 s the idle faulty worker got the segment again, and its second failure was final.
 

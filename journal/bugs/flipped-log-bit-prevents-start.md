@@ -1,6 +1,6 @@
 # One flipped bit in the Raft log stopped a node at every start
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** Exit status 1 with `database is damaged`, at 5 of 5 starts of one node of three.
 

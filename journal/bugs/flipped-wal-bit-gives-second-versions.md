@@ -1,6 +1,6 @@
 # One flipped bit in the write-ahead log undid commits of a one-node store
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** The node started without a warning, and 275 of 300 immutable URLs returned other bytes.
 

@@ -1,6 +1,6 @@
 # One of two nodes did not exit on another cluster's directory
 
-**Found by:** an independent tester (a model) of leads.
+**Found by:** an independent tester (a model) of suspected bugs.
 
 **Symptom:** It still ran after 20 s, and status called it unreachable.
 

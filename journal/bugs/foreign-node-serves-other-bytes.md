@@ -1,6 +1,6 @@
 # One of two nodes served the directory of a one-node cluster
 
-**Found by:** an independent tester (a model) of leads.
+**Found by:** an independent tester (a model) of suspected bugs.
 
 **Symptom:** The node kept running, and a new gateway answered 20 of 20 immutable URLs with the other cluster's bytes.
 

@@ -1,6 +1,6 @@
 # One node's full file system blocked small publishes
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** Every client soon reached a key that the node coordinated, and got 503 after 8 s.
 

@@ -1,6 +1,6 @@
 # In a full store, a replacement disk of the same size was never repaired
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** `store wait` failed for lack of space, and 2 to 20 segments stayed at risk.
 

@@ -1,6 +1,6 @@
 # Store nodes neither stopped nor started while the cold tier hung
 
-- **Found by** an independent tester (a model) of operator.
+- **Found by** an independent tester (a model) of the operator's tools.
 - **Symptom:** no exit within 15 s, and no start after SIGKILL.
 - **Cause:** the tier's calls ignored their context, and the check of its location had no timeout.
 - **Fix:** calls of a directory now end: see [the guard](hung-mount-blocks-workers.md).

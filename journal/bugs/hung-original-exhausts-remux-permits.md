@@ -1,6 +1,6 @@
 # One hung original stopped all originals
 
-- **Found by** an independent tester (a model) of leads from reading the code.
+- **Found by** an independent tester (a model) of suspected bugs from reading the code.
 - **Symptom:** healthy originals answered 503.
 - **Cause:** each blocked `Open` kept a remux permit.
 - **Fix:** calls of a directory now end: see [the guard](hung-mount-blocks-workers.md).

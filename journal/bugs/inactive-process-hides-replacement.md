@@ -1,6 +1,6 @@
 # A replaced process that returned took its replacement out of service
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** Nodes and clients switched to the inactive process. With one more node of three dead, 20 of 20 ready segments
 failed.

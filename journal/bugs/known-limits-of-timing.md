@@ -8,7 +8,7 @@ A row with "simulated" has a new run. All others rest on the linked records, or 
 | Miss | Record |
 |---|---|
 | A worker fails late in an encode | [Fixed](late-worker-failure.md) in simulation. Open on two workers |
-| A silent gateway, or one that is off for 2 s | Fixed for [nginx, the player, `load`](silent-gateway-misses-deadline.md) and the [Go client](go-client-stays-on-failed-gateway.md). Open after a hold of 4 s. The two seeds with 3.44 s were not repeated |
+| A silent gateway, or one that is off for 2 s | Fixed for [nginx, the player, `load`](silent-gateway-misses-deadline.md) and the [Go client](go-client-stays-on-failed-gateway.md). The two seeds with 3.44 s were not repeated |
 | Repair and growth delay must segments | [Did not recur](repair-and-growth-delay-segments.md) with spare cores |
 | An admitted viewer becomes costlier | [Fixed](raised-rate-stalls-everybody.md) for a higher rate or rendition |
 | A store node at 55 to 80% of the others' speed sets the pace | [Fixed](moderately-slow-store-node.md) up to 65%. Above that it costs at most an eighth of the capacity |

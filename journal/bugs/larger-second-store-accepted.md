@@ -1,6 +1,6 @@
 # Running clients accepted a second store that had more nodes
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** After `store init` on three unmounted and two new disks, 8 of 8 immutable URLs returned other bytes.
 

@@ -23,3 +23,21 @@ sign of a long subtitle, so the wait could not be narrowed, and it was removed.
 `matroska_long_subtitle_before_audit` is expected to fail.
 
 **Closed** by [the publish gate](../publish-gate.md): the track waits after all, since a late subtitle is better than a wrong one, and `playhead index` removes the wait. `TestSeekIntoALongSubtitleWithoutCuePoints` covers it.
+
+## Removed cue points
+
+ffmpeg writes a cue point for each subtitle, so its files were trusted by their `MuxingApp`. Above 64 MiB, a long subtitle was missing if its cue point had been removed afterwards.
+
+| Option | Result |
+|---|---|
+| Scan every such track | Each seek with subtitles in an ordinary film of ffmpeg or HandBrake would wait 14 to 19 s for each GB before it |
+| Compare the `DURATION` tag with the cues | Finds only the subtitle that ends last. Not built |
+| **Trust the cues only while their CRC-32 matches** | Chosen. The probe has read those bytes anyway. An edit in place breaks the checksum, and a rewrite without one removes it |
+
+Without that evidence the track waits for the scan. That includes WebM and `-write_crc32 0`, where ffmpeg writes no checksum. The track keeps its cue page, so an intact title
+keeps its version, also through its index pass. `TestLongSubtitleWithoutACuePointAmongIndexedOnes` covers both.
+
+**What cannot be known.** An editor can also recompute the checksum. Let B be an intact file of ffmpeg, and A the same file with a long subtitle in place of as many bytes of one video frame.
+A has no cue point for it and a valid checksum of its cues, so it is such an edited file. A and B differ only within that cluster: ffmpeg states no number of blocks or bytes for a track.
+The cluster can be any earlier one, so a right answer for both needs a read of all of them. `playhead index` does that. I know no tool that makes this edit.
+`TestLongSubtitleWithoutACuePointUnderARecomputedChecksum` is expected to fail.

@@ -1,6 +1,6 @@
 # A losing probe put another language's cues into a track
 
-Found by an independent tester (a model) of leads. Two workers probed a title while a subtitle file was added. Half of the German
+Found by an independent tester (a model) of suspected bugs. Two workers probed a title while a subtitle file was added. Half of the German
 segments had English text.
 
 **Cause.** A manifest and its pages are separate write-once objects. The loser cached its own pages by position, and nothing

@@ -20,5 +20,7 @@
     throughput, and some viewers got nothing in 75 s. Scanning only after 1.5 s without any acquisition was no better. That is undone too.
 - **Fix** of the rest of cause 2: a slice that has waited 1 s for memory reads one byte of its chunk. If that is answered, it may also take a separate 16 MiB.
   It keeps its position in the first queue and is read once, so a slow source loses nothing but that request. Titles that hang only within a long body can still fill both.
-- **Open:** cause 1. `TestManyStalledTitlesDelayNoOtherTitle` is expected to fail. Its set-up advances 1 s for each title, so a fix in the scheduler needs another test.
+- **Open:** cause 1. `TestManyStalledTitlesDelayNoOtherTitle` is expected to fail. Six titles hold a slot for 8 s. It tests a worker, so a fix in the scheduler needs another test.
+  A title cannot be told from a healthy one before it has had a slot. A shorter `stallTime` with more stalled encoders would only move the bound, and cost memory.
+  With as many encoders as now, it would evict the reads of a source that is only slow. What would remove the cause is a claim that reads its input before it takes a slot and an encoder.
 - **Tests:** `TestKeysThatNeverReleaseLeaveCapacityToOthers`, `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle`.

@@ -1,6 +1,6 @@
 # A memory shortage in ffmpeg stored frozen segments of MPEG-TS
 
-Found by an independent tester (a model) of encoder. When allocations failed for 50 ms, 6 of 222 segments showed one earlier
+Found by an independent tester (a model) of the encoder. When allocations failed for 50 ms, 6 of 222 segments showed one earlier
 frame, with status 200.
 
 **Cause.** Decoding errors in MPEG sources are concealed, and the decoders do not report a failed allocation as such. In a sweep

@@ -1,6 +1,6 @@
 # IMX in MXF showed its blanking lines
 
-**Found by** a study (a model). ffmpeg's decode has the same fault.
+**Found by** a tester (a model). ffmpeg's decode has the same fault.
 
 **Fix.** The probe crops to the display rectangle of the picture descriptor, and applies the aspect ratio to that.
 

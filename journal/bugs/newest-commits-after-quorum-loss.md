@@ -17,16 +17,19 @@ the members may be among them, because Raft starts no election before that is ap
 One of 1,400 random schedules then made Raft panic: with checkpoints of a few KiB, the log was compacted into a batch that Raft still counted as unapplied.
 Compaction now waits for Raft's applied index: `TestCompactionKeepsAPartlyAppliedBatch`.
 
+**A pending change of the members** kept that window open for as long as the leader outlived its followers. Applying helps only if an election can then succeed, so the node now waits until half of the
+members are voters in contact. A node that cannot campaign sends no pre-votes, so it announces itself and its synced commit index every 50 ms. Seeds 1 to 630 pass.
+
 **A recovering node** applied what one peer knew to be committed. It now serves an entry only once a majority has synced that commit index, which recovering peers copy within a poll.
 
-**Open.** A voter without a leader copies nothing, and the recovering node may be the only one with an acknowledged entry, so it serves after 0.5 s anyway. The window also remains for a pending
-change of the members. Closing both needs voters that copy a commit index without a leader. Applying only through the change would leave the commands before it.
+**Open.** A voter without a leader copies nothing, and the recovering node may be the only one with an acknowledged entry, so it serves after 0.5 s anyway. The window also remains during the election
+after a pending change of the members. Closing both needs voters that copy a commit index without a leader. Applying only through the change would leave the commands before it.
 
 **Cost.** One more round trip and sync for each commit. On three shared cores, one run of `BenchmarkCommit` fell from 39,700 to 36,800 commits/s,
 and at 200 commits/s with round trips and syncs of 3 ms, the median rose from 13 to 23 ms. The saturation tests pass unchanged.
 
 **Tests.** `TestAnyMajorityServesAnEntryThatWasAppliedJustBeforeAllNodesCrash` and `TestMajorityServesTheEntriesOfALeaderThatOutlivedIt` in the simulation,
 which fail without their fixes. So does `TestMajorityServesAnEntryThatARecoveringNodeHasServed`.
-`TestMajorityServesAnEntryThatWasAppliedWithAChangeOfTheMembers` is an expected failure there. A third case [ended with mixed clusters](../structure-first-step.md).
+So does `TestMajorityServesAnEntryThatWasAppliedWithAChangeOfTheMembers`. `TestMajorityServesAnEntryThatWasAppliedToUnblockAnElection` is an expected failure there. A third case [ended with mixed clusters](../structure-first-step.md).
 `TestFollowersServeTheNewestCommitsOfALeaderThatOutlivedThem` in e2e kills real nodes under load, and failed in 4 of 6 runs on 938a512.
 `TestMajorityServesItsNewestCommitsAfterAQuorumLoss` kills idle nodes, and passes without the fix too.

@@ -1,6 +1,6 @@
 # An obsolete version's lost pack blocked the current version
 
-Found by an independent tester (a model) of leads. After `chmod` on the file, each new segment answered 500.
+Found by an independent tester (a model) of suspected bugs. After `chmod` on the file, each new segment answered 500.
 
 **Cause.** `compareWithEntries` completed the entries of all versions of the title.
 

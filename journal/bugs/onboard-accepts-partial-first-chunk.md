@@ -1,6 +1,6 @@
 # `onboard` accepted a partial first chunk of two
 
-- **Found by** an independent tester (a model) of operator, from reading the code.
+- **Found by** an independent tester (a model) of the operator's tools, from reading the code.
 - **Symptom:** the manifest recorded the partial size, with exit 0.
 - **Cause:** a chunk counted as short only against the others before the last, and there were none.
 - **Fix:** the first of two chunks is authenticated too.

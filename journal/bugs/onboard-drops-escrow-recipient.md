@@ -1,6 +1,6 @@
 # `onboard` dropped an escrow recipient
 
-- **Found by** an independent tester (a model) of leads from reading the code.
+- **Found by** an independent tester (a model) of suspected bugs from reading the code.
 - **Symptom:** after `onboard --check-keys` replaced a manifest, the escrow key no longer opened it.
 - **Cause:** only `rekey` looked at the recipients of a replaced file.
 - **Fix:** without `--recipient`, `onboard`, `manifest` and `seal` refuse to replace a file with several recipients, of which

@@ -1,6 +1,6 @@
 # `onboard` overwrote a manifest that had just appeared
 
-- **Found by** an independent tester (a model) of leads from reading the code.
+- **Found by** an independent tester (a model) of suspected bugs from reading the code.
 - **Symptom:** a manifest that `seal` wrote during a slow `--key-command` was replaced, without `--force`.
 - **Cause:** the write was unconditional, and long after the check.
 - **Fix:** `Store.Replace` commits only over the revision that was read: with `If-Match` or `If-None-Match` in S3, and under

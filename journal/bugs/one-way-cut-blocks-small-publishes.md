@@ -1,6 +1,6 @@
 # One follower's one-way cut stopped small publishes
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** 18 or 19 of 20 cold segments answered 503 after 8 s.
 

@@ -1,6 +1,6 @@
 # A one-way cut of node 1 failed `purge` and `verify`
 
-**Found by** an independent tester (a model) of leads.
+**Found by** an independent tester (a model) of suspected bugs.
 
 **Symptom.** Both exited with `context deadline exceeded`, although two nodes could commit.
 

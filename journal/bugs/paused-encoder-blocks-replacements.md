@@ -1,6 +1,6 @@
 # A paused encoder stalled viewers of an original beside an idle worker
 
-Found by an independent tester (a model) of encoder. One segment answered `busy` for 95 s.
+Found by an independent tester (a model) of the encoder. One segment answered `busy` for 95 s.
 
 **Cause.** The stopped encode held its worker's only slot for replacements, and the gateway's credit for hedges refilled only by
 successes.

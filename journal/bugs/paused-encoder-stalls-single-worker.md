@@ -1,6 +1,6 @@
 # A paused encoder blocked a must segment for 5 minutes
 
-Found by an independent tester (a model) of encoder. After SIGSTOP to `playhead-encoder`, the only worker kept its claim until the
+Found by an independent tester (a model) of the encoder. After SIGSTOP to `playhead-encoder`, the only worker kept its claim until the
 timeout.
 
 **Cause.** The worker signalled a child only when its own scheduling changed.

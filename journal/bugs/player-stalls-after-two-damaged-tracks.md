@@ -9,3 +9,11 @@
 - **Fix:** the fragment loader handles the 422 before hls.js sees it. It leaves the track and reports an abort, so no other loader stops. 0 of 100 starts stall.
 - **Not chosen:** a new engine without the damaged tracks. It discards up to 30 s of buffered original, and waits for a cold encode at the playhead.
 - **Test:** "requests no video again when the subtitles are damaged" holds the init segment until the subtitle error is shown.
+
+## A third race
+
+- **Reproduction:** with random delays of up to 400 ms for every response, 1 of 48 starts still stalled. A log of hls.js's events showed the cause.
+- **Cause:** the original's init segment was still loading when its first segment was refused. hls.js aborts it when it requests the next track's init
+  segment, and the handler of that abort also aborts the media segment in flight, which is by then the new one. Before its first parsed segment, hls.js does not retry.
+- **Fix:** the loader aborts the init segment together with the refused segment. 0 of 60 starts stall.
+- **Test:** "leaves a damaged original whose init segment is still loading" never answers that request, and failed before the fix.

@@ -1,6 +1,6 @@
 # A broken ffprobe gave a title a wrong frame rate
 
-Found by an independent tester (a model) of encoder. While one library could not be loaded, two Matroska titles were stored with
+Found by an independent tester (a model) of the encoder. While one library could not be loaded, two Matroska titles were stored with
 24 and 1 fps instead of 30.
 
 **Cause.** Every exit status became an `ExitError`, which several scans take for a failed seek and ignore. The self-test ran only

@@ -1,6 +1,6 @@
 # One connection reset during a probe shortened a title
 
-Found by an independent tester (a model) of leads. A 1,200 s FLV without a declared duration was stored as 130 or 140 s.
+Found by an independent tester (a model) of suspected bugs. A 1,200 s FLV without a declared duration was stored as 130 or 140 s.
 
 **Cause.** ffprobe stops silently at a read error, and exits with 0.
 

@@ -1,6 +1,6 @@
 # `purge DIRECTORY` succeeded and left a title of that directory
 
-**Found by** an independent tester (a model) of leads.
+**Found by** an independent tester (a model) of suspected bugs.
 
 **Symptom.** After a crash of 3212737 and an upgrade, a title without a recorded name stayed, with exit status 0.
 

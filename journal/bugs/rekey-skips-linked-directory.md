@@ -1,6 +1,6 @@
 # `rekey` skipped titles behind a directory link
 
-- **Found by** an independent tester (a model) of leads from reading the code.
+- **Found by** an independent tester (a model) of suspected bugs from reading the code.
 - **Symptom:** titles behind `films -> .volumes/v1` played, but stayed under the old key, and `rekey` exited 0.
 - **Cause:** the walk omitted both links to directories and hidden directories.
 - **Fix:** `objectstore.Traversal` follows each link to a hidden directory once. A link to a manifest stays a link, and its target

@@ -1,6 +1,6 @@
 # Raw H.264 with B-frames lost a frame in Matroska
 
-**Found by** a study (a model) of about 120 files.
+**Found by** a tester (a model), among about 120 files.
 
 **Symptom.** After a seek, frames were one early. ffmpeg gives the packets of a raw stream their decoding times as presentation times.
 

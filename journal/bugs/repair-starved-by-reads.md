@@ -1,6 +1,6 @@
 # Reads starved the repair of a replaced disk
 
-**Found by:** an independent tester (a model) of stress.
+**Found by:** an independent tester (a model) of heavy load.
 
 **Symptom:** With 50 Mbit/s links saturated by 216 readers, 21 to 64 of 200 segments were repaired in 60 s.
 

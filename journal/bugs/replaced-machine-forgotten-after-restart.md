@@ -1,6 +1,6 @@
 # A replaced machine was unreachable after a rolling restart
 
-**Found by:** an independent tester (a model) of operator.
+**Found by:** an independent tester (a model) of the operator's tools.
 
 **Symptom:** Status called the running node unreachable at its old address. With one more node of three dead, 20 of 20 ready
 segments failed.

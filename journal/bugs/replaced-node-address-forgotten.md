@@ -1,6 +1,6 @@
 # A node that was replaced at a new address was forgotten when its peers restarted
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** Status called the running node unreachable at its old address. With one more node of three dead, 20 of 20 ready
 segments failed.

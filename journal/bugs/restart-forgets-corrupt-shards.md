@@ -1,6 +1,6 @@
 # A restart forgot the corrupt shards that a scrub had found
 
-**Found by:** an independent tester (a model) of leads.
+**Found by:** an independent tester (a model) of suspected bugs.
 
 **Symptom:** The restarted node was `healthy`, and without one other node 29 of 300 ready segments were unreadable.
 

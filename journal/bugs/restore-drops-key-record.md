@@ -1,6 +1,6 @@
 # After a restore, a node without the segment key in use started
 
-Found by an independent tester (a model) of operator. It answered 422 `wrong_key` for ready segments, instead of exiting.
+Found by an independent tester (a model) of the operator's tools. It answered 422 `wrong_key` for ready segments, instead of exiting.
 
 **Cause.** A worker recorded its key only at its start, and the restore had undone that record.
 

@@ -1,6 +1,6 @@
 # A purge in a restored copy deleted the title in the live store
 
-**Found by:** an independent tester (a model) of operator.
+**Found by:** an independent tester (a model) of the operator's tools.
 
 **Symptom:** Copies that started 3 s apart each replaced a live node. A purge through them took effect in the live store,
 which was then `failing`.

@@ -1,6 +1,6 @@
 # A broken ffprobe passed the review
 
-Found by an independent tester (a model) of leads. After an upgrade from f3079a9, four silent segments stayed in their version.
+Found by an independent tester (a model) of suspected bugs. After an upgrade from f3079a9, four silent segments stayed in their version.
 
 **Cause.** `findDroppedAudio` took exit status 127 for damage, and reviews ran outside the self-test.
 

@@ -1,6 +1,6 @@
 # The review accepted wrong originals in the cold tier
 
-Found by an independent tester (a model) of operator. A wrong original of a source over 256 MiB moved to the cold tier before its
+Found by an independent tester (a model) of the operator's tools. A wrong original of a source over 256 MiB moved to the cold tier before its
 first play after the upgrade, and its review passed without reading a segment.
 
 **Cause.** `ListEntries` gives packed entries the size 0, so the review took each for a digest record. It also chose audio

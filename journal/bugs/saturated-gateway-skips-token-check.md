@@ -1,6 +1,6 @@
 # A saturated gateway answered 200 without a token
 
-- **Found by** an independent tester (a model) of leads.
+- **Found by** an independent tester (a model) of suspected bugs.
 - **Symptom:** statements without a token were told to wait, and each lengthened the retry delay of real viewers.
 - **Cause:** the listener defers statements before net/http and before authentication. A wrong method also got its 405 before the token was
   checked.

@@ -1,6 +1,6 @@
 # `purge --segment-key --unwatched-for` selected nothing
 
-**Found by** an independent tester (a model) of leads.
+**Found by** an independent tester (a model) of suspected bugs.
 
 **Symptom.** It exited with 0 and purged no title.
 

@@ -1,6 +1,6 @@
 # SIGTERM to ffmpeg stored a dropout
 
-Found by an independent tester (a model) of encoder. The claim failed, but a segment that ended with the flush packet was already
+Found by an independent tester (a model) of the encoder. The claim failed, but a segment that ended with the flush packet was already
 published: the level fell to 7% for 10 ms.
 
 **Cause.** On SIGTERM, ffmpeg flushes its AAC encoder against silence, and exits with 255 only afterwards.

@@ -1,4 +1,4 @@
-# A silent gateway made viewers late, except for the chaos client (partly open)
+# A silent gateway made viewers late, except for the chaos client
 
 - **Found by** a model that read the journal's limits.
 - **Symptom:** while a gateway was paused or its packets were dropped, nginx waited 9 s for it, `load` 2 s, and the player 10 s.
@@ -16,9 +16,12 @@
 - **Regressions,** found by a tester (a model). At SIGTERM of the only gateway, the next poll found no listener and answered 502. The listener now stays open
   for polls, and new requests lose their connection (`TestDrainingGatewaysFinishTheRequestsOfNginx`). And the last poll could be nginx's periodic retry
   of a silent gateway, which took 96 s. The subrequest precedes that poll again. That has no test, because it depends on the phase of nginx's clock.
-- **Open:** nginx allows 10 internal redirects, so a request that has been held for 4 s has the long timeout again. So has one beyond 2,000 polls a second.
-  Polling in subrequests would reach 44 s, but each poll keeps its buffer until the request ends; it was not built. `long_hold_stays_on_silent_gateway` shows it.
-- **Cost:** up to 8 more exchanges for a held request. A cold segment with an encode wait of 1.74 s took 1.75 s. A gateway that is 0.8 s behind loses its sessions
+- **Third fix.** nginx allows 10 internal redirects, so a request that had been held for 4 s had the long timeout again. A subrequest has its own 10, so each poll now
+  follows one that waits for the response. At 0.5 s each they would reach 44 s, so from 6 s on they last 1.3 s, with a timeout of 2.1 s, and reach the longest hold of 90 s.
+  Of 8 requests whose gateway was paused after 75 s, the 5 on that gateway ended 1.9 s later (one run). Each exchange keeps a buffer of 1 KiB and its request until the end.
+  A redirect of the client would also reset the count, but not every client follows one. A first version abandoned the handler when a wait was cancelled, so a drain answered 502.
+- **Limit:** beyond 2,000 polls a second, a request gets the long timeout.
+- **Cost:** two more exchanges a second for a held request. A cold segment with an encode wait of 1.74 s took 1.75 s. A gateway that is 0.8 s behind loses its sessions
   for 2 s. After 1.3 s of silence within a body, nginx aborts the transfer, and the client must repeat it.
-- **Test:** `TestNginxLeavesASilentGatewayWithinTheMustDeadline` and `TestNginxMovesHeldRequestsFromASilentGateway` in e2e, package longpoll, `TestAuthorizationWithFailoverNeverOutlastsItsTimeout`,
+- **Test:** `silent-gateway` and `held-requests` of `TestTimingPromisesHoldUnderFaults` in e2e, package longpoll, `TestAuthorizationWithFailoverNeverOutlastsItsTimeout`,
   `TestViewerLeavesFailedGateway`, and the two tests of "a request without a response" in web/test/recovery.test.js.

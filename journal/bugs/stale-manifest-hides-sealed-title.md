@@ -1,6 +1,6 @@
 # An old manifest in `--manifests` hid a newer title
 
-Found by an independent tester (a model) of user. After `seal --force` on an onboarded title, the old video was still served.
+Found by an independent tester (a model). After `seal --force` on an onboarded title, the old video was still served.
 After a takedown, a new title of the same name answered 404.
 
 **Cause.** The separate tree took precedence, but `seal` and `manifest` write to the source.

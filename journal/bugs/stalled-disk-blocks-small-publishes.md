@@ -1,6 +1,6 @@
 # One stalled disk stopped small publishes for 30 to 60 s
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** Cold segments of 30 KB answered 503 after 8 s while one follower's `fsync` hung.
 

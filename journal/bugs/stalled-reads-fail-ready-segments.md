@@ -1,6 +1,6 @@
 # One node with hanging disk reads made ready segments fail
 
-**Found by:** an independent tester (a model) of store.
+**Found by:** an independent tester (a model) of the store.
 
 **Symptom:** Up to 43 of 400 fetches answered 503 after 8 s, while the other nodes were idle.
 

@@ -1,6 +1,6 @@
 # A store outage turned the full probe into a sampled one
 
-Found by an independent tester (a model) of leads. With the store paused for 9 s, a title that was known to inherit a PPS got a
+Found by an independent tester (a model) of suspected bugs. With the store paused for 9 s, a title that was known to inherit a PPS got a
 sampled probe, and a seek had 15 dB PSNR.
 
 **Cause.** `probeFile` ignored the error of reading the previous generation's marker. `rejectCopy` did the same.

@@ -1,6 +1,6 @@
 # A saturated store stopped all claims, and admitted viewers stalled
 
-- **Found by** an independent tester (a model) of stress.
+- **Found by** an independent tester (a model) of heavy load.
 - **Symptom:** with store links for a third of 200 viewers, health was `no worker takes claims` in up to 19 of 41 samples. Viewers rebuffered
   14 to 26% of the time, and an admitted viewer's seek took up to 19 s.
 - **Causes:**

@@ -1,6 +1,6 @@
 # A surge on one gateway stalled the viewers who were already playing (partly open)
 
-- **Found by** an independent tester (a model) of stress (`stock_surge_stalls_playing_viewers`), and in saturation.md.
+- **Found by** an independent tester (a model) of heavy load (`stock_surge_stalls_playing_viewers`), and in saturation.md.
 - **Symptom:** 18,000 stock players stalled up to 134 of 800 earlier viewers, for up to 12 s.
 - **Cause:** two queues without priorities. The sessions that started before the delay showed filled their buffers as fast as they could,
   in the same run queue as everything else. That delay made playing viewers open connections, which waited behind those of the surge.

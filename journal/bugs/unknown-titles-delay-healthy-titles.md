@@ -1,4 +1,4 @@
-# Requests for unknown titles delayed healthy titles, and hid deletions (partly open)
+# Requests for unknown titles delayed healthy titles, and hid deletions
 
 - **Found by** an independent tester (a model) of sources. The mount log had removed only the listings of the store.
 - **Cause:** each unknown title started a search for its subtitle files, which tests over 1,000 names in a large directory. And all
@@ -29,5 +29,8 @@ queue of store reads, in which clients take turns. With mock S3 for 30 s, before
 
 At 6,000, the slowest ready segment took 0.6 s before, and 1.7 to 3.5 s after. In the one run that recorded when, it was at the start of the flood.
 
-**Open:** requests of the flooding client itself. A higher limit was rejected without a run: it passes the load on to S3, whose throttling would hit
-the workers. `TestUnknownTitlesDelayNoFirstLoad` passes, and `TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient` is expected to fail.
+**Third fix,** for requests of the flooding client itself. A higher limit was rejected without a run: it passes the load on to S3, whose throttling would hit
+the workers. But the title index can tell a healthy title from an unknown one. While the queue is full, a listed title gets its own turn beside the client's others.
+It is only a hint for the order, so an outdated list refuses nothing. The index starts at the first missing title that a full queue finds, and not at any full queue,
+which a slow source causes too. Until that scan ends, and for a title that is newer than the list, nothing distinguishes the two kinds of request.
+`TestUnknownTitlesDelayNoFirstLoad` and `TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient` test the queue. The floods above were not repeated.

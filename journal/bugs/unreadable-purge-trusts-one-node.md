@@ -1,6 +1,6 @@
 # `purge --unreadable` deleted intact titles on one node's word
 
-**Found by** an independent tester (a model) of leads.
+**Found by** an independent tester (a model) of suspected bugs.
 
 **Symptom.** With one node on an old copy of the cold tier and the real one unreachable, 14 to 18 of 35 intact titles were purged.
 

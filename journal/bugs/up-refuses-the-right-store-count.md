@@ -1,6 +1,6 @@
 # `up` refused the right `--stores` after a refusal or a restore
 
-- **Found by** an independent tester (a model) of operator.
+- **Found by** an independent tester (a model) of the operator's tools.
 - **Symptom:** after a refused `--stores 15`, or a restore from before a node's replacement, `--stores 3` exited although the store had 3
   members. Without the flag, `up` grew the store.
 - **Cause:** a larger count was recorded as a growth before it was checked, and the number of members was derived from the highest ID ever used.

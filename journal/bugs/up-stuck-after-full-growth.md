@@ -1,6 +1,6 @@
 # After a growth that lacked space, `up` exited on every start
 
-**Found by:** an independent tester (a model) of operator.
+**Found by:** an independent tester (a model) of the operator's tools.
 
 **Symptom:** `up` advised a purge, which needs a running cluster, and stopped all nodes.
 

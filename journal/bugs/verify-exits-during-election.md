@@ -1,6 +1,6 @@
 # `verify` exited during a leader election
 
-**Found by** the chaos scenario `random-operator` (seed 5190284), and an independent tester (a model) of stress.
+**Found by** the chaos scenario `random-operator` (seed 5190284), and an independent tester (a model) of heavy load.
 
 **Symptom.** 39 to 43 of 300 runs exited with `electing a leader` or a timeout while the leader was cut off for 1.2 s.
 

@@ -1,6 +1,6 @@
 # `verify` called intact segments unreadable on a busy store
 
-**Found by** an independent tester (a model) of stress.
+**Found by** an independent tester (a model) of heavy load.
 
 **Symptom.** While viewers saturated the nodes' links, 5 to 7 of 10 intact segments were reported as unreadable or at risk.
 

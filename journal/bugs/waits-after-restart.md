@@ -1,6 +1,6 @@
 # After a restart of `up`, viewers at 5% load waited 7 to 9 s
 
-- **Found by** an independent tester (a model) of use.
+- **Found by** an independent tester (a model).
 - **Symptom:** viewers who retried through the restart waited under "add workers". With five fake viewers, it showed in 10 of 10 restarts.
 - **Causes:** a scheduler without a worker yet reported the first sessions as waiting. The gateway passed that state to the next
   scheduler that answered, which took it for a restart during an overload, and admitted nobody for 6 s. Less often, a scheduler that had

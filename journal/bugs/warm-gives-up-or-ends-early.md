@@ -1,6 +1,6 @@
 # `warm` gave up on `busy`, and exited 0 with half of a replaced title missing
 
-- **Found by** an independent tester (a model) of operator.
+- **Found by** an independent tester (a model) of the operator's tools.
 - **Symptom:** during a worker outage of 20 s, `warm` of an unprobed title exited 1. For a title that was replaced by a longer one, it
   exited 0 with 10 of 20 segments missing.
 - **Cause:** only statements were retried, not look-ups, and a session kept the planned range whatever version the gateway reported.

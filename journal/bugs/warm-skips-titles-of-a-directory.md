@@ -1,6 +1,6 @@
 # `warm` of a directory exited 0 without some of its titles
 
-- **Found by** an independent tester (a model) of operator.
+- **Found by** an independent tester (a model) of the operator's tools.
 - **Symptom:** titles in a directory without permission, and titles that a cached listing lacked, were not encoded.
 - **Cause:** `warm` used the listing for browsing, which hides unreadable directories, and answers from an earlier scan in an outage
   or for a large directory.

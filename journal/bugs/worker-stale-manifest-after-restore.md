@@ -1,6 +1,6 @@
 # After a restore, a worker published segments from its old manifest
 
-Found by an independent tester (a model) of operator. Another worker, with other settings, had probed the title again. The stored
+Found by an independent tester (a model) of the operator's tools. Another worker, with other settings, had probed the title again. The stored
 audio had 624 decoder errors.
 
 **Cause.** Workers cached manifests by key without expiry, and never learned of a restore.

@@ -1,6 +1,6 @@
 # One title crashed every worker
 
-- **Found by** an independent tester (a model) of leads from reading the code.
+- **Found by** an independent tester (a model) of suspected bugs from reading the code.
 - **Symptom:** a title with a wrong AES key and an archived last chunk made 3 of 3 workers panic.
 - **Cause:** `Chunk.readPrefix` sliced the result of a failed read, for chunks with an ETag.
 - **Fix:** it returns the error first.

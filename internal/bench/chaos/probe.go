@@ -86,6 +86,18 @@ func (p *prober) drawReadySegments(random *rand.Rand) (segments []history.Segmen
 	return segments
 }
 
+// waitForSegments returns once clients have waited for minCount segments, or after recoveryTimeout.
+func (p *prober) waitForSegments(ctx context.Context, minCount int) {
+	hasEnough := func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return len(p.receivedSegments) >= minCount
+	}
+	for start := time.Now(); !hasEnough() && time.Since(start) < recoveryTimeout && ctx.Err() == nil; {
+		_ = wait.Sleep(ctx, pollInterval)
+	}
+}
+
 // waitForReadyReport returns when the next new segment reaches a client, the worst moment for a fault.
 func (p *prober) waitForReadyReport() {
 	select {

@@ -24,8 +24,11 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-// warmUpTime passes between the start of the load and the first fault.
-const warmUpTime = 3 * time.Second
+// The first fault follows the start of the load by warmUpTime, and needs warmUpSegmentCount segments that it could damage.
+const (
+	warmUpTime         = 3 * time.Second
+	warmUpSegmentCount = 3
+)
 
 // errNotRecovered ends a run whose history already records the cause.
 var errNotRecovered = errors.New("the cluster did not recover")
@@ -130,8 +133,9 @@ func (r *run) runUnderLoad(ctx context.Context, rounds []round) error {
 	}
 	group.Go(func() error {
 		defer areRoundsComplete.Store(true)
-		end := time.Now().Add(r.config.Duration - time.Second)
 		_ = wait.Sleep(ctx, warmUpTime)
+		r.prober.waitForSegments(ctx, warmUpSegmentCount)
+		end := time.Now().Add(r.config.Duration - warmUpTime - time.Second)
 		for index := 0; index < len(rounds) && (time.Now().Before(end) || !rounds[index].isOptional); index++ {
 			if err := r.runRound(ctx, rounds[index]); err != nil {
 				return err

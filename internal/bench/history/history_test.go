@@ -38,7 +38,7 @@ func TestMalformedLinesNameTheCause(t *testing.T) {
 		`{"header": {"format": 2}}`:           "format is 2",
 		`{"start_s": 2, "fault": {}}`:         "end_s",
 		`{"demand": {"ready_until_s": 1e12}}`: "ready_until_s",
-		strings.Repeat("[", maxLineBytes):     "too long",
+		strings.Repeat("[", maxLineBytes):     "line 1 is longer than 65536 bytes",
 	} {
 		_, err := readAllEvents(text)
 		require.ErrorContains(t, err, expected)

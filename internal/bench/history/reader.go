@@ -1,8 +1,6 @@
 package history
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -14,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -59,24 +58,13 @@ func readFile(path string, visit func(*Event)) error {
 
 // readEvents calls visit for each line of input. It accepts CRLF, a byte order mark and blank lines.
 func readEvents(input io.Reader, visit func(*Event)) error {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxLineBytes)
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
-		if len(text) == 0 {
-			continue
-		}
+	return trace.ScanLines(input, maxLineBytes, func(text []byte) error {
 		event, err := parseEvent(text)
-		if err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
+		if err == nil {
+			visit(event)
 		}
-		visit(event)
-	}
-	if err := scanner.Err(); err != nil {
-		return fmt.Errorf("line %d: %w", lineNumber, err)
-	}
-	return nil
+		return err
+	})
 }
 
 func parseEvent(text []byte) (*Event, error) {

@@ -40,23 +40,18 @@ func NewGateways(baseURLs []string, token string) (*Gateways, error) {
 		if parsed, err := url.Parse(baseURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("--gateway is %q, expected a URL such as http://127.0.0.1:8080", baseURL)
 		}
-		gateways.clients = append(gateways.clients, newClient(baseURL, token, nil))
+		gateways.clients = append(gateways.clients, newClient(baseURL, token))
 	}
 	return gateways, nil
 }
 
-func newClient(baseURL, token string, localAddress net.Addr) *client.Client {
+func newClient(baseURL, token string) *client.Client {
 	transport := &http.Transport{
-		DialContext:         discardingDialer{&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress}}.DialContext,
+		DialContext:         discardingDialer{&net.Dialer{Timeout: dialTimeout}}.DialContext,
 		MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true,
 	}
 	pools := connectionPools{playing: transport, waiting: transport.Clone()}
 	return &client.Client{BaseURL: baseURL, Token: token, HTTPClient: &http.Client{Transport: pools}}
-}
-
-// newClientFrom returns a client of the first gateway that connects from localIP, or from any address if that is empty.
-func (g *Gateways) newClientFrom(localIP string) *client.Client {
-	return newClient(g.clients[0].BaseURL, g.clients[0].Token, &net.TCPAddr{IP: net.ParseIP(localIP)})
 }
 
 // Close closes the idle connections.
@@ -116,9 +111,10 @@ func isBusy(err error) bool {
 // neither an isolated response nor a busy must window.
 func (e *Exchange) needsFailover() bool {
 	if e.Err == nil {
-		return e.DemandResult != nil && slices.ContainsFunc(e.DemandResult.Windows, func(window client.WindowStatus) bool {
+		isRefused := func(window client.WindowStatus) bool {
 			return window.Tier == client.TierMust && window.Status == client.StatusBusy
-		})
+		}
+		return e.DemandResult != nil && (e.DemandResult.PrefersOtherGateway || slices.ContainsFunc(e.DemandResult.Windows, isRefused))
 	}
 	response, _ := errors.AsType[*client.Problem](e.Err)
 	return !isBusy(e.Err) || response.IsIsolated

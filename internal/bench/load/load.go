@@ -34,22 +34,21 @@ type Config struct {
 	Trace    *trace.Trace
 	Subset   trace.Subset
 	Player   viewer.Player
-	Download viewer.Download
 	// PrefersOriginals makes viewers play the original of each title that has one, whatever rendition the trace names.
 	PrefersOriginals bool
 	// ReadyAtStart holds the ready segments of calibrated titles, which cannot be looked up without a probe.
 	ReadyAtStart trace.SegmentSet
-	// UsesWarmRanges makes a session that starts within ReadyAtStart request only the first 4 KiB of each segment, which
-	// cuts delivery by 98%. It is off because no player does that. Turn it on where the network cannot carry
-	// whole segments. See journal/workloads.md.
-	UsesWarmRanges bool
 	// HashInterval, if above 1, makes viewers hash and parse only a random one in so many segments. They receive the others
 	// whole, and compare their ETag, length and first 4 KiB. It is off because that can miss a rare wrong byte.
 	// Turn it on if the generator lags. See journal/originals-benchmark.md.
 	HashInterval uint
 	// DemandTimeout is the time without an answer to its demand after which a viewer
-	// leaves a gateway. Zero is 0.6 s, or 2 s with one gateway or after a slow answer.
+	// leaves a gateway. Zero is 0.6 s if another gateway is ready, and otherwise, or after a slow answer, 2 s.
 	DemandTimeout time.Duration
+	// Balancer, if set, chooses the gateway of each new session, and the one after a failover.
+	Balancer *Balancer
+	// AuditLimit, if positive, makes an audit fetch only a random sample of that size.
+	AuditLimit int
 	// SourceServerURLs lists the servers of package objectserver from which the cluster reads.
 	SourceServerURLs []string
 	// StartAt is the wall-clock time of trace time 0. Zero starts as soon as the titles are resolved.
@@ -101,8 +100,6 @@ type replay struct {
 	population *viewer.Population
 	// sessions is indexed by viewer index.
 	sessions []*session
-	// downloadClient has the connections of the download tool.
-	downloadClient *client.Client
 
 	requests       sync.WaitGroup
 	results        chan func()
@@ -122,11 +119,8 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		results:  make(chan func(), resultQueueLength), closeSemaphore: make(chan struct{}, maxConcurrentCloses),
 	}
 	r.population = viewer.NewPopulation(viewer.Config{
-		Trace: config.Trace, Subset: config.Subset, Player: config.Player, Download: config.Download,
-		Service: r, Recorder: r.recorder,
+		Trace: config.Trace, Subset: config.Subset, Player: config.Player, Service: r, Recorder: r.recorder,
 	})
-	r.downloadClient = config.Gateways.newClientFrom(config.Download.Address)
-	defer r.downloadClient.HTTPClient.CloseIdleConnections()
 	r.recorder.Cluster.ReadyAtStart.AddAll(config.ReadyAtStart)
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
@@ -150,7 +144,6 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		r.results <- func() { r.recorder.Cluster.EncodeTime = encodeTime }
 	})
 	r.playTrace()
-	r.recorder.DownloadedCount = r.population.CountDownloadedSegments()
 	defer time.AfterFunc(closeTimeout, cancelRequests).Stop()
 	go func() {
 		r.requests.Wait()

@@ -28,9 +28,12 @@ const (
 // StateDemand implements viewer.Service.
 func (r *replay) StateDemand(owner *viewer.Viewer) {
 	session, titleIndex, track := r.getSession(owner), owner.Title.Index, owner.Track
-	session.sequence++
+	if session.sequence++; session.experience == nil {
+		session.experience = owner.TakeExperience()
+	}
 	stated := &client.Demand{
 		Title: owner.Title.ID, PositionSeconds: owner.Position.Seconds(), Rate: owner.Rate, Sequence: session.sequence,
+		Experience: session.experience,
 	}
 	r.startRequest(func() {
 		title := r.waitForTitle(session.ctx, session, titleIndex)
@@ -51,7 +54,12 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 		if session.updateWait(&exchange); exchange.Err != nil {
 			return
 		}
-		r.results <- func() { r.recordDemandResult(title, trace.Stream{TitleIndex: titleIndex, Track: track}, &exchange) }
+		r.results <- func() {
+			if session.experience == stated.Experience && exchange.DemandResult.Waiting.GetRetryDelay() == 0 {
+				session.experience = nil
+			}
+			r.recordDemandResult(title, trace.Stream{TitleIndex: titleIndex, Track: track}, &exchange)
+		}
 	})
 }
 
@@ -120,7 +128,7 @@ func (r *replay) sendWithFailover(
 	for range r.Gateways.clients {
 		route := session.getRoute()
 		gateway := r.Gateways.getClient(route.gatewayIndex)
-		attemptCtx, cancel := context.WithTimeout(ctx, r.chooseTimeout(session, exchange))
+		attemptCtx, cancel := r.startAttempt(ctx, session, route, exchange)
 		if session.getWaitEnd() != nil {
 			attemptCtx = context.WithValue(attemptCtx, waitingKey{}, true)
 		}
@@ -130,16 +138,41 @@ func (r *replay) sendWithFailover(
 		exchange.End = time.Now()
 		stopWatchingRoute()
 		cancel()
+		silence, isSilent := errors.AsType[silentGatewayError](context.Cause(attemptCtx))
+		if isSilent && exchange.Err != nil {
+			exchange.Err = silence
+		}
 		r.recordExchange(exchange)
+		r.Balancer.recordExchange(route.gatewayIndex, exchange)
 		if ctx.Err() != nil || !exchange.needsFailover() || len(r.Gateways.clients) == 1 {
 			return
 		}
-		session.failOver(route)
+		if isSilent {
+			session.failOver(route, silence.responsiveIndex)
+		} else {
+			session.failOver(route, r.Balancer.chooseNext(route.gatewayIndex))
+		}
+	}
+}
+
+// startAttempt returns the context of one request on route.
+func (r *replay) startAttempt(ctx context.Context, session *session, route *route, exchange *Exchange) (context.Context, func()) {
+	timeout := r.chooseTimeout(session, exchange)
+	if timeout != failoverTimeout || r.DemandTimeout > 0 {
+		return context.WithTimeout(ctx, timeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, slowDemandTimeout)
+	ctx, stop := r.Gateways.watchForSilence(ctx, route.gatewayIndex)
+	return ctx, func() {
+		stop()
+		cancel()
 	}
 }
 
 func (r *replay) chooseTimeout(session *session, exchange *Exchange) time.Duration {
 	switch {
+	case r.Balancer != nil && exchange.Method == http.MethodGet && exchange.Title == nil:
+		return balancedLookupTimeout
 	case exchange.Method != http.MethodPut && exchange.Method != http.MethodDelete:
 		return HeldRequestTimeout
 	case r.DemandTimeout > 0:

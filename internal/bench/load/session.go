@@ -8,21 +8,19 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/gateway/sessions"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 // session is one viewer's session. All its requests go to one gateway until that gateway fails.
 type session struct {
-	id               string
-	number           int
-	requestsPrefixes bool
+	id     string
+	number int
 	// ctx ends when the session is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// The goroutine that owns the population owns sequence and fetchCancels.
+	// The goroutine that owns the population owns sequence, the unacknowledged experience and fetchCancels.
+	experience   *client.Experience
 	sequence     uint64
 	fetchCancels map[*viewer.Fetch]context.CancelFunc
 
@@ -61,14 +59,11 @@ func (r *replay) getSession(owner *viewer.Viewer) *session {
 		if r.Player.IsStock {
 			prefix = sessions.MintedPrefix // A real stock player has fetched a playlist.
 		}
-		first := trace.SegmentID{
-			Stream: trace.Stream{TitleIndex: owner.Title.Index, Track: owner.Track}, Index: segment.ToIndex(owner.Position),
-		}
 		r.sessions[owner.Index] = &session{
-			ctx: ctx, cancel: cancel, requestsPrefixes: r.UsesWarmRanges && r.ReadyAtStart.Contains(first),
+			ctx: ctx, cancel: cancel,
 			id:     fmt.Sprintf("%s%s-%d-%d", prefix, r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
-			route: newRoute(owner.Index/max(r.Subset.Count, 1) + r.Subset.Index),
+			route: newRoute(r.Balancer.chooseFirst(owner.Index/max(r.Subset.Count, 1) + r.Subset.Index)),
 		}
 		if !r.Player.IsStock {
 			// The first statement starts the encodes. A refusal of it costs a quarter of that of all first requests.
@@ -84,12 +79,12 @@ func (s *session) getRoute() *route {
 	return s.route
 }
 
-// failOver moves the session to the next gateway, unless another request has already left failed.
-func (s *session) failOver(failed *route) {
+// failOver moves the session to the gateway with nextIndex, unless another request has already left failed.
+func (s *session) failOver(failed *route, nextIndex int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.route == failed {
-		s.route = newRoute(failed.gatewayIndex + 1)
+		s.route = newRoute(nextIndex)
 		failed.cancel()
 	}
 }

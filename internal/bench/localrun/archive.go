@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -39,21 +40,30 @@ func (b *benchmark) listClips() (clips []clip) {
 	for _, path := range b.ClipPaths {
 		clips = append(clips, clip{path: path, weight: 1})
 	}
+	if len(clips) > 0 {
+		return clips
+	} else if b.playsEncodes() {
+		return listReferenceClips()
+	}
+	return []clip{newOriginalClip(2870, 100)}
+}
+
+const clipOutput = " -f lavfi -i anoisesrc=d=24:r=48000:seed=1 -t 24 -ac 2 -c:a aac -b:a 128k -pix_fmt yuv420p -c:v libx264 "
+
+func newOriginalClip(kilobitsPerSecond, gopFrameCount int) clip {
+	return clip{weight: 1, options: "-f lavfi -i testsrc2=s=1280x720:r=25,noise=alls=12:allf=t" + clipOutput +
+		fmt.Sprintf("-preset superfast -b:v %dk -maxrate %[1]dk -bufsize %[1]dk -g %d -sc_threshold 0",
+			kilobitsPerSecond, gopFrameCount)}
+}
+
+func listReferenceClips() (clips []clip) {
 	const (
-		output  = " -f lavfi -i anoisesrc=d=24:r=48000:seed=1 -t 24 -ac 2 -c:a aac -b:a 128k -pix_fmt yuv420p -c:v libx264 "
-		footage = "-f lavfi -i testsrc2=s=1920x1080:r=%s,noise=alls=6:allf=t" + output + "-sc_threshold 0 -b:v 5M "
-		slides  = "-f lavfi -i testsrc2=s=1920x1080:r=1/12,noise=alls=12,fps=%s" + output + "-sc_threshold 0 -b:v 1M "
+		footage = "-f lavfi -i testsrc2=s=1920x1080:r=%s,noise=alls=6:allf=t" + clipOutput + "-sc_threshold 0 -b:v 5M "
+		slides  = "-f lavfi -i testsrc2=s=1920x1080:r=1/12,noise=alls=12,fps=%s" + clipOutput + "-sc_threshold 0 -b:v 1M "
 	)
-	switch {
-	case len(clips) > 0:
-	case !b.playsEncodes():
-		clips = []clip{{weight: 1, options: "-f lavfi -i testsrc2=s=1280x720:r=25,noise=alls=12:allf=t" + output +
-			"-preset superfast -b:v 2870k -maxrate 2870k -bufsize 2870k -g 100 -sc_threshold 0"}}
-	default:
-		for _, kind := range []clip{{options: footage, weight: 4}, {options: slides, weight: 1}} {
-			clips = append(clips, clip{options: fmt.Sprintf(kind.options, "30") + "-g 120", weight: kind.weight},
-				clip{options: fmt.Sprintf(kind.options, "30000/1001") + "-g 250", weight: kind.weight})
-		}
+	for _, kind := range []clip{{options: footage, weight: 4}, {options: slides, weight: 1}} {
+		clips = append(clips, clip{options: fmt.Sprintf(kind.options, "30") + "-g 120", weight: kind.weight},
+			clip{options: fmt.Sprintf(kind.options, "30000/1001") + "-g 250", weight: kind.weight})
 	}
 	return clips
 }
@@ -63,26 +73,37 @@ func (b *benchmark) formatPlainName(index int) string {
 	return fmt.Sprintf("title-%02d%s", index, cmp.Or(filepath.Ext(b.clips[index].path), ".mp4"))
 }
 
-// createArchive writes the keys and the contents, and generates the trace.
-func (b *benchmark) createArchive(ctx context.Context) error {
-	_, err := b.runCommands(ctx, "keygen source.key", "keygen --kind segment segment.keys")
+// createContents writes the keys and the contents, and returns the size of each.
+func (b *benchmark) createContents(ctx context.Context) (sizes []int64, _ error) {
+	_, err := b.runCommands(ctx, "keygen source.key", "keygen --kind segment segment.keys", "keygen --kind token token.keys",
+		"certs tls")
 	if err := cmp.Or(err, os.Mkdir(b.getPath(contentDirectory), 0o700),
 		os.WriteFile(b.getPath("zero.key"), fmt.Appendf(nil, "%064d\n", 0), 0o600)); err != nil {
-		return err
+		return nil, err
 	}
-	b.clips = b.listClips()
+	if sizes, err = b.writeContents(ctx); err == nil && b.Format == "chunks" {
+		_, err = b.runCommands(ctx,
+			"onboard "+contentDirectory+" --chunks part-* --aes-keys zero.key --identity source.key --assume-complete")
+	}
+	return sizes, err
+}
+
+func (b *benchmark) writeContents(ctx context.Context) ([]int64, error) {
 	sizes := make([]int64, len(b.clips))
 	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
 	for index := range b.clips {
 		group.Go(func() (err error) {
 			sizes[index], err = b.writeContent(ctx, index)
 			return err
 		})
 	}
-	if err = group.Wait(); err == nil && b.Format == "chunks" {
-		_, err = b.runCommands(ctx,
-			"onboard "+contentDirectory+" --chunks part-* --aes-keys zero.key --identity source.key --assume-complete")
-	}
+	return sizes, group.Wait()
+}
+
+// createArchive writes the keys and the contents, and generates the trace.
+func (b *benchmark) createArchive(ctx context.Context) error {
+	sizes, err := b.createContents(ctx)
 	if err != nil {
 		return err
 	} else if err := b.generateTrace(ctx, sizes); err != nil {
@@ -90,9 +111,8 @@ func (b *benchmark) createArchive(ctx context.Context) error {
 	}
 	for index := 0; b.IsLocal && index < len(b.trace.Titles) && err == nil; index++ {
 		name, _ := segment.DecodeTitleID(b.trace.Titles[index].ID)
-		directory := filepath.Join(b.getPath(archiveDirectory), filepath.Dir(name))
-		if _, statErr := os.Stat(directory); statErr != nil {
-			err = linkTree(b.getPath(contentDirectory), directory)
+		if directory := filepath.Join(archiveDirectory, filepath.Dir(name)); !b.hasFile(directory) {
+			err = linkTree(b.getPath(contentDirectory), b.getPath(directory))
 		}
 	}
 	unix.Sync() // The store's syncs would otherwise wait for the content.
@@ -104,6 +124,8 @@ func (b *benchmark) writePlainTitle(ctx context.Context, index int, plainName st
 	clipPath := b.clips[index].path
 	if clipPath == "" {
 		clipPath = "clip-" + plainName
+	}
+	if b.clips[index].path == "" && !b.hasFile(clipPath) {
 		if _, err := b.runProgram(ctx, "ffmpeg", strings.Fields("-v error "+b.clips[index].options+" "+clipPath)...); err != nil {
 			return err
 		}
@@ -140,6 +162,11 @@ func (b *benchmark) writeContent(ctx context.Context, index int) (size int64, _ 
 		err = objectserver.WriteChunks(plain, contentPath, b.ChunkBytes)
 	}
 	return info.Size(), err
+}
+
+func (b *benchmark) hasFile(name string) bool {
+	_, err := os.Stat(b.getPath(name))
+	return err == nil
 }
 
 // linkTree gives each file below sourceDirectory a hard link below targetDirectory.

@@ -1,4 +1,5 @@
-// Package localrun plays cold titles on a cluster with pinned cores, and measures the waits and what each role spends.
+// Package localrun starts a cluster with pinned cores, plays cold titles on it, and measures the waits and what each role spends.
+// RunMachine does so for one machine of many.
 package localrun
 
 import (
@@ -65,20 +66,23 @@ type benchmark struct {
 	clips []clip
 	trace *trace.Trace
 	// source is the SOURCE of the cluster, and serverURL is that of its object server.
-	source    string
-	serverURL string
-	cluster   *localcluster.Cluster
-	gateways  *load.Gateways
+	source         string
+	serverURL      string
+	cluster        *localcluster.Cluster
+	gateways       *load.Gateways
+	storeAddresses []string
 }
 
 // Run changes the environment and the CPU affinity of the process, which is both the generator and the object server.
 // It writes its figures to output. With Config.SeekCount, the report is nil.
 func Run(ctx context.Context, config Config, output io.Writer) (_ *report.Report, err error) {
 	b := &benchmark{Config: config}
+	b.clips = b.listClips()
 	if err := b.createArchive(ctx); err != nil {
 		return nil, err
 	}
-	defer b.startObjectServer().Close()
+	// Each worker stands for a machine.
+	defer b.startObjectServer(b.CoreCounts[launcher.RoleWorker]).Close()
 	if err := b.startCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -126,11 +130,10 @@ func (b *benchmark) runCommands(ctx context.Context, commandLines ...string) (ou
 }
 
 // startObjectServer also keeps every process away from the credentials and the endpoints of the user.
-func (b *benchmark) startObjectServer() *httptest.Server {
+func (b *benchmark) startObjectServer(machineCount int) *httptest.Server {
 	server := httptest.NewServer(objectserver.NewHandler(objectserver.Config{
 		Directory: b.getPath(contentDirectory), Latency: 30 * time.Millisecond, RequestBytesPerSecond: 80e6,
-		// Each worker stands for a machine.
-		TotalBytesPerSecond: cmp.Or(b.SourceBytesPerSecond, 300e6*float64(b.CoreCounts[launcher.RoleWorker])),
+		TotalBytesPerSecond: cmp.Or(b.SourceBytesPerSecond, 300e6*float64(machineCount)),
 	}))
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") || strings.HasPrefix(name, "PLAYHEAD_") {
@@ -158,17 +161,29 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	if b.playsEncodes() {
 		arguments = append(arguments, "--original-max-bitrate=0")
 	}
-	var token string
 	if b.IsSecure {
 		arguments = append(arguments, "--tls-dir", b.getPath(certificateDirectory), "--token-keys", b.getPath("token.keys"))
-		token, err = b.runCommands(ctx, "certs tls", "keygen --kind token token.keys", "token --operator --token-keys token.keys")
-		if err := cmp.Or(err, os.Setenv("PLAYHEAD_TOKEN", token)); err != nil {
-			return err
-		}
+	}
+	token, err := b.createToken(ctx)
+	if err != nil {
+		return err
 	}
 	if b.cluster, err = localcluster.Start(ctx, b.Program, b.getPath("data"), append(arguments, b.UpArguments...)...); err != nil {
 		return err
 	}
 	b.gateways, _ = load.NewGateways(b.cluster.Gateways, token) // The launcher has formatted the URLs.
-	return nil
+	file, err := launcher.ReadClusterFile(b.cluster.DataDirectory)
+	if err == nil {
+		b.storeAddresses = file.ListAddresses(launcher.RoleStore)
+	}
+	return err
+}
+
+// createToken returns an operator's token, which later commands also get. It is empty unless Config.IsSecure.
+func (b *benchmark) createToken(ctx context.Context) (string, error) {
+	if !b.IsSecure {
+		return "", nil
+	}
+	token, err := b.runCommands(ctx, "token --operator --token-keys token.keys")
+	return token, cmp.Or(err, os.Setenv("PLAYHEAD_TOKEN", token))
 }

@@ -73,7 +73,7 @@ func forEachTitle(ctx context.Context, titles []*trace.Title, concurrency int, v
 }
 
 func (b *benchmark) indexTitles(ctx context.Context, titles []*trace.Title) error {
-	arguments := []string{"index", "--gateway", b.cluster.Gateways[0], "--ids"}
+	arguments := []string{"index", "--gateway", b.gateways.ListClients()[0].BaseURL, "--ids"}
 	for _, title := range titles {
 		arguments = append(arguments, title.ID)
 	}
@@ -82,17 +82,16 @@ func (b *benchmark) indexTitles(ctx context.Context, titles []*trace.Title) erro
 }
 
 func (b *benchmark) openStore() (*storeclient.Client, error) {
-	var security rpc.Security
+	security := rpc.Security{IsInsecure: !b.IsSecure}
 	if b.IsSecure {
 		security.TLSDirectory = b.getPath(certificateDirectory)
 	}
 	transport, transportErr := security.NewTransport()
 	keys, keysErr := keyring.Load(b.getPath("segment.keys"))
-	file, err := launcher.ReadClusterFile(b.cluster.DataDirectory)
-	if err := cmp.Or(transportErr, keysErr, err); err != nil {
+	if err := cmp.Or(transportErr, keysErr); err != nil {
 		return nil, err
 	}
-	return storeclient.New(storeclient.Config{Addresses: file.ListAddresses(launcher.RoleStore), Transport: transport, Sealer: keys})
+	return storeclient.New(storeclient.Config{Addresses: b.storeAddresses, Transport: transport, Sealer: keys})
 }
 
 // copyIndex stores the objects of the title indexedID under the current version of each of titles.

@@ -60,6 +60,8 @@ type Measurements struct {
 	Scored Counters
 	// Intervals covers the whole trace, the unscored part included.
 	Intervals []Counters
+	// Groups holds the Intervals of each trace.Title.Group.
+	Groups map[string][]Counters
 	// FirstPlayedAt holds the trace time at which each segment began to play.
 	FirstPlayedAt map[trace.SegmentID]time.Duration
 	// SlowestWaits holds the longest waits that are scored or late, longest first.
@@ -105,8 +107,14 @@ func (m *Measurements) CheckTrace(replayed *trace.Trace) error {
 }
 
 func newMeasurements(replayed *trace.Trace, subset trace.Subset) *Measurements {
+	groups := map[string][]Counters{}
+	for _, title := range replayed.Titles {
+		if title.Group != "" && groups[title.Group] == nil {
+			groups[title.Group] = make([]Counters, replayed.Duration/IntervalLength+1)
+		}
+	}
 	return &Measurements{
-		Format: measurementsFormat, TraceFingerprint: computeFingerprint(replayed), Subset: subset,
+		Groups: groups, Format: measurementsFormat, TraceFingerprint: computeFingerprint(replayed), Subset: subset,
 		Cluster:       Cluster{ReadyAtStart: trace.SegmentSet{}, ReadyAtEnd: trace.SegmentSet{}},
 		Intervals:     make([]Counters, replayed.Duration/IntervalLength+1),
 		FirstPlayedAt: map[trace.SegmentID]time.Duration{}, ReportedReady: trace.SegmentSet{}, Audited: trace.SegmentSet{},
@@ -186,6 +194,9 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	}
 	for index, interval := range part.Intervals {
 		m.Intervals[index].Merge(interval)
+		for group, intervals := range part.Groups {
+			m.Groups[group][index].Merge(intervals[index])
+		}
 	}
 	for id, start := range part.FirstPlayedAt {
 		m.addPlay(id, start)

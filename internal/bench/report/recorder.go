@@ -16,6 +16,8 @@ const IntervalLength = 5 * time.Second
 type Counters struct {
 	MustWait, ColdMustWait, ColdSeekWait, AdmittedSeekWait histogram.Histogram
 	LateCount, AbandonedCount                              int64
+	// Startup and Seek hold the completed waits, cold or not, for the first segment after a play and after a seek.
+	Startup, Seek histogram.Histogram
 	// TitleWait is the part of each play's first wait that the look-up and the probe took.
 	TitleWait histogram.Histogram
 	// LastLateAt is the trace time at which the last late wait ended.
@@ -50,6 +52,11 @@ func (c *Counters) addWait(wait viewer.Wait) {
 	if wait.Cause == viewer.CausePlay && wait.IsSeek {
 		c.TitleWait.Add(wait.Latencies.Title)
 	}
+	if wait.IsSeek && !wait.IsAbandoned && wait.Cause == viewer.CausePlay {
+		c.Startup.Add(wait.Duration)
+	} else if wait.IsSeek && !wait.IsAbandoned && wait.Cause == viewer.CauseSeek {
+		c.Seek.Add(wait.Duration)
+	}
 	if wait.IsCold {
 		c.ColdMustWait.Add(wait.Duration)
 	}
@@ -67,6 +74,8 @@ func (c *Counters) Merge(other Counters) {
 	c.ColdMustWait.Merge(other.ColdMustWait)
 	c.ColdSeekWait.Merge(other.ColdSeekWait)
 	c.AdmittedSeekWait.Merge(other.AdmittedSeekWait)
+	c.Startup.Merge(other.Startup)
+	c.Seek.Merge(other.Seek)
 	c.TitleWait.Merge(other.TitleWait)
 	c.LateCount += other.LateCount
 	c.AbandonedCount += other.AbandonedCount
@@ -100,7 +109,7 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 	if r.isExcluded[wait.Segment.TitleIndex] {
 		return
 	}
-	r.Intervals[wait.EnteredAt/IntervalLength].addWait(wait)
+	r.updateInterval(wait.Segment, wait.EnteredAt, func(counters *Counters) { counters.addWait(wait) })
 	isScored := wait.EnteredAt >= r.trace.ScoreStart()
 	if isScored {
 		r.Scored.addWait(wait)
@@ -118,25 +127,33 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 func (r *Recorder) RecordPlay(id trace.SegmentID, start, end time.Duration) {
 	r.addPlay(id, start)
 	if !r.isExcluded[id.TitleIndex] {
-		r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.PlayTime += part })
+		r.distributeTime(id, start, end, func(counters *Counters, part time.Duration) { counters.PlayTime += part })
 	}
 }
 
 // RecordStall implements viewer.Recorder.
 func (r *Recorder) RecordStall(viewerIndex int, id trace.SegmentID, start, end time.Duration) {
 	if !r.isExcluded[id.TitleIndex] {
-		r.distributeTime(start, end, func(counters *Counters, part time.Duration) { counters.addStall(viewerIndex, part) })
+		r.distributeTime(id, start, end, func(counters *Counters, part time.Duration) { counters.addStall(viewerIndex, part) })
+	}
+}
+
+// updateInterval calls update with the counters of all titles, and with those of the group of id.
+func (r *Recorder) updateInterval(id trace.SegmentID, at time.Duration, update func(*Counters)) {
+	update(&r.Intervals[at/IntervalLength])
+	if intervals := r.Groups[r.trace.Titles[id.TitleIndex].Group]; intervals != nil {
+		update(&intervals[at/IntervalLength])
 	}
 }
 
 // distributeTime calls add with the part of [start, end) that falls in each period.
-func (r *Recorder) distributeTime(start, end time.Duration, add func(counters *Counters, part time.Duration)) {
+func (r *Recorder) distributeTime(id trace.SegmentID, start, end time.Duration, add func(*Counters, time.Duration)) {
 	if scored := end - max(start, r.trace.ScoreStart()); scored > 0 {
 		add(&r.Scored, scored)
 	}
 	for start < end {
 		partEnd := min(end, start.Truncate(IntervalLength)+IntervalLength)
-		add(&r.Intervals[start/IntervalLength], partEnd-start)
+		r.updateInterval(id, start, func(counters *Counters) { add(counters, partEnd-start) })
 		start = partEnd
 	}
 }

@@ -18,6 +18,8 @@ type Report struct {
 	UnscoredLateCount int64 `json:"unscored_late_count"`
 	// LateOutsideBurstCount counts the late waits, scored or not, that did not begin during burst overload.
 	LateOutsideBurstCount int64               `json:"late_outside_burst_count"`
+	Startup               client.Distribution `json:"startup_s"`
+	Seek                  client.Distribution `json:"seek_s"`
 	TitleWait             client.Distribution `json:"title_wait_s"`
 	// Work is nil if the encode costs are unknown, as they are for real video without a calibration.
 	*Work
@@ -115,6 +117,7 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
 		UnscoredLateCount: -measured.Scored.LateCount, FetchedSourceBytes: measured.sumFetchedSourceBytes(replayed),
 		TitleWait: measured.Scored.TitleWait.Summarize(),
+		Startup:   measured.Scored.Startup.Summarize(), Seek: measured.Scored.Seek.Summarize(),
 	}
 	if report.FetchedSourceBytes > 0 {
 		report.ReadRatio = float64(measured.Cluster.SourceReadBytes) / report.FetchedSourceBytes

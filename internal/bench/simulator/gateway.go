@@ -28,6 +28,7 @@ type gateway struct {
 	population *viewer.Population
 	recorder   *report.Recorder
 	held       map[trace.SegmentID][]*viewer.Fetch
+	delivered  map[trace.SegmentID]bool
 	// wakeAt is the trace time of the event that next advances the population.
 	wakeAt time.Duration
 }
@@ -35,7 +36,7 @@ type gateway struct {
 func newGateway(s *Simulation, subset trace.Subset) *gateway {
 	g := &gateway{
 		Loop: s.AllocateLoop(), simulation: s, recorder: report.NewRecorder(s.Trace, subset, s.IsExcluded),
-		held: map[trace.SegmentID][]*viewer.Fetch{}, wakeAt: eventqueue.Never,
+		held: map[trace.SegmentID][]*viewer.Fetch{}, delivered: map[trace.SegmentID]bool{}, wakeAt: eventqueue.Never,
 	}
 	g.handler = s.policy.AddGateway(g.Loop)
 	g.population = viewer.NewPopulation(viewer.Config{
@@ -59,6 +60,9 @@ func (g *gateway) scheduleWake() {
 }
 
 func (g *gateway) deliverAfter(delay time.Duration, fetch *viewer.Fetch, isCold bool) {
+	if g.simulation.HasSharedCache {
+		g.delivered[fetch.Segment] = true
+	}
 	g.RunAfter(delay, func() {
 		g.population.AdvanceTo(g.now - startupTime)
 		g.population.Deliver(fetch, isCold)
@@ -130,7 +134,10 @@ func (g *gateway) StartFetch(fetch *viewer.Fetch) { g.handleRequest(fetch, false
 func (g *gateway) CancelFetch(fetch *viewer.Fetch) { g.releaseRequest(fetch, sessions.Disconnected) }
 
 func (g *gateway) handleRequest(fetch *viewer.Fetch, wasRefused bool) {
-	if g.handler == nil {
+	if g.delivered[fetch.Segment] {
+		g.deliverAfter(g.simulation.RoundTrip, fetch, wasRefused)
+		return
+	} else if g.handler == nil {
 		g.retryRequest(fetch)
 		return
 	}

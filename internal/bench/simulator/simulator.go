@@ -47,6 +47,8 @@ type Config struct {
 	Hardware
 	// StoreBytesPerSecond limits publishes, unless it is zero.
 	StoreBytesPerSecond float64
+	// HasSharedCache hides from each gateway the requests for the segments that it has delivered before, as a CDN does.
+	HasSharedCache bool
 	// DemandDelay delays the statements of every second viewer, so that its segment requests overtake them.
 	DemandDelay time.Duration
 	// GatewayCount is at least 1, whatever its value.

@@ -27,24 +27,31 @@ const (
 // and blank lines. An error names the line number.
 func Read(input io.Reader) (*Trace, error) {
 	builder := newBuilder()
+	if err := ScanLines(input, maxLineBytes, builder.addText); err != nil {
+		return nil, err
+	}
+	return builder.finish()
+}
+
+// ScanLines passes each line of a JSON Lines file to parseLine, without a byte order mark and
+// surrounding white space. It skips blank lines. An error names the line number.
+func ScanLines(input io.Reader, maxBytes int, parseLine func(text []byte) error) error {
 	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxLineBytes)
+	scanner.Buffer(nil, maxBytes)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
 		if len(text) == 0 {
 			continue
 		}
-		if err := builder.addText(text); err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		if err := parseLine(text); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 	}
-	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return nil, fmt.Errorf("line %d is longer than %d bytes", lineNumber, maxLineBytes)
-	} else if err != nil {
-		return nil, err
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("line %d is longer than %d bytes", lineNumber, maxBytes)
 	}
-	return builder.finish()
+	return scanner.Err()
 }
 
 // Build validates lines as Read does.

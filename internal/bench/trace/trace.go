@@ -50,6 +50,8 @@ type Title struct {
 	// Number and Duration are set if HasKnownCost. For other titles, the caller sets Duration before a replay.
 	Number   int
 	Duration time.Duration
+	// Group, if set, names the titles whose waits are also counted apart.
+	Group string
 }
 
 // Cost is the reference cost of a real title. Its ratios are CPU time over media time.

@@ -48,7 +48,9 @@ func (v *Viewer) alignBuffer() {
 			v.leaveMustWindow(entry)
 		}
 	}
-	v.isSeeking = v.isSeeking && !v.hasStartBuffer()
+	if v.isSeeking && v.hasStartBuffer() {
+		v.endSeek()
+	}
 }
 
 func (v *Viewer) hasStartBuffer() bool {
@@ -139,6 +141,7 @@ func (v *Viewer) startFetches() {
 		case entry.fetch == nil:
 			entry.fetch = &Fetch{Viewer: v, Segment: entry.segment, IsPending: true}
 			config.Service.StartFetch(entry.fetch)
+			v.hasStalled = false
 		}
 		isAllowed = !config.IsStock
 	}

@@ -80,8 +80,11 @@ func drawZipfRank(random *rand.Rand, count int, exponent float64) int {
 	return min(int(rank), count) - 1
 }
 
+// GetStormTitleNumber returns the number of the title that viewers jump to in a storm with the given seed.
+func GetStormTitleNumber(seed uint64) int { return newCatalog(seed, nil).stormTitle }
+
 // GetStormTitleID returns the synthetic title that viewers jump to in a storm with the given seed.
-func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(newCatalog(seed, nil).stormTitle) }
+func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(GetStormTitleNumber(seed)) }
 
 // IsPopular reports whether title has a popular stretch.
 func IsPopular(title *trace.Title) bool {

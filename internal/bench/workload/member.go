@@ -57,7 +57,9 @@ type member struct {
 	random   *rand.Rand
 	lines    []trace.Line
 
-	isPopular, playsOriginals     bool
+	isPopular, playsOriginals bool
+	// isInEncodedStorm lasts for the play of the storm's title.
+	isInEncodedStorm              bool
 	usualRendition                int
 	usualRate                     float64
 	seekInterval, medianWatchTime float64
@@ -95,10 +97,7 @@ func newMember(config Config, behavior behavior, catalog catalog, index int) *me
 		medianWatchTime: medianWatchSeconds,
 		stormAt:         math.Inf(1), endAt: duration, viewerID: int64(index),
 	}
-	joinsStorm := index%10 < stormShare*10
-	if behavior.isolatesColdViewers {
-		s.isPopular = joinsStorm || computeQuantile(5) < (behavior.popularShare-stormShare)/(1-stormShare)
-	}
+	joinsStorm := index%10 < stormShare*10 && (config.ChooseTitle == nil || s.playsOriginals)
 	if behavior.popularShare > 0 && !s.isPopular {
 		s.medianWatchTime = behavior.medianColdWatchSeconds
 	}
@@ -142,7 +141,7 @@ func (s *member) generateLines() []trace.Line {
 // generatePlay emits the lines of one play and advances s.now to its end.
 func (s *member) generatePlay() {
 	seekAt := s.now + s.timeToSeek
-	if s.now >= s.stormAt {
+	if s.isInEncodedStorm = s.now >= s.stormAt && s.config.ChooseTitle != nil; s.now >= s.stormAt {
 		// These viewers came for one moment, and watch on from it without seeking.
 		s.stormAt, seekAt = math.Inf(1), math.Inf(1)
 		s.startPlay(s.catalog.stormTitle, func() float64 { return s.catalog.stormPositionSeconds })
@@ -185,6 +184,9 @@ func (s *member) advanceTo(at float64) {
 
 func (s *member) startPlay(number int, choosePosition func() float64) {
 	title := GetTitle(s.config.Titles, number)
+	if s.config.ChooseTitle != nil {
+		title = s.config.ChooseTitle(number, s.playsOriginals && !s.isInEncodedStorm)
+	}
 	length := title.Duration
 	if number < PopularTitleCount {
 		length = min(length, PopularDuration)
@@ -202,17 +204,9 @@ func (s *member) startPlay(number int, choosePosition func() float64) {
 
 func (s *member) drawTitle() int {
 	if s.isPopular {
-		return drawZipfRank(s.random, s.behavior.popularTitleCount, popularZipfExponent)
+		return drawZipfRank(s.random, PopularTitleCount, popularZipfExponent)
 	}
-	return s.avoidPopularTitles(s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent))
-}
-
-// avoidPopularTitles moves a cold title's number on if it wraps around to a popular real title.
-func (s *member) avoidPopularTitles(number int) int {
-	if s.behavior.isolatesColdViewers && IsPopular(GetTitle(s.config.Titles, number)) {
-		return number + PopularTitleCount
-	}
-	return number
+	return s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent)
 }
 
 func (s *member) drawStartPosition() float64 {
@@ -271,7 +265,7 @@ func (s *member) setRendition(ordinal int) {
 }
 
 func (s *member) getRenditionName(ordinal int) string {
-	if s.playsOriginals {
+	if s.playsOriginals && !s.isInEncodedStorm {
 		return segment.TrackOriginal.String()
 	}
 	return segment.Renditions[min(ordinal, s.maxRendition)].Name

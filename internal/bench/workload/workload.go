@@ -10,7 +10,6 @@
 package workload
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,10 +39,10 @@ type Config struct {
 	ArrivalDuration time.Duration
 	// OriginalShare is the share of viewers who play only originals.
 	OriginalShare float64
-	// PopularShare, if positive, replaces the share of viewers who stay within the popular stretches.
-	PopularShare float64
 	// Titles is nil for synthetic titles.
 	Titles *calibration.Catalog
+	// ChooseTitle, if set, replaces the look-up in Titles. Only viewers of originals then join a storm, in which they play encodes.
+	ChooseTitle func(number int, playsOriginal bool) *trace.Title
 }
 
 // behavior holds what differs between workloads.
@@ -57,13 +56,9 @@ type behavior struct {
 	openingShare float64
 	// popularShare is the share of viewers who stay within the popular stretches.
 	popularShare float64
-	// popularTitleCount is the number of popular titles that they play.
-	popularTitleCount int
 	// medianColdWatchSeconds applies to the other viewers, who leave their titles sooner.
 	medianColdWatchSeconds float64
-	// isolatesColdViewers keeps the other viewers out of the popular titles and out of a storm, so their load stays constant.
-	isolatesColdViewers bool
-	hasStorm            bool
+	hasStorm               bool
 	// hasSurge makes half of the viewers present only in the middle of the trace.
 	hasSurge bool
 	// hasArrivals makes five of six viewers arrive together while the others play, and stay.
@@ -76,12 +71,8 @@ var behaviors = []behavior{
 	{name: "browse", seekIntervalSeconds: 25, zipfExponent: 0.8, openingShare: 0.5},
 	{name: "scatter", seekIntervalSeconds: 60, zipfExponent: 0.6},
 	{
-		name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.9764,
-		popularTitleCount: PopularTitleCount, medianColdWatchSeconds: 50,
-	},
-	{
-		name: "real-archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.984,
-		popularTitleCount: 10, medianColdWatchSeconds: 70, isolatesColdViewers: true,
+		name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5,
+		popularShare: 0.9764, medianColdWatchSeconds: 50,
 	},
 	{name: "storm", seekIntervalSeconds: 60, zipfExponent: 0.6, hasStorm: true},
 	{name: "overload", seekIntervalSeconds: 60, zipfExponent: 0.8, openingShare: 0.5, hasSurge: true},
@@ -117,6 +108,14 @@ func Generate(config Config) ([]trace.Line, error) {
 
 // BuildTrace returns the result of Generate as a validated trace.
 func BuildTrace(config Config) (*trace.Trace, error) {
+	chosen := map[string]*trace.Title{}
+	if chooseTitle := config.ChooseTitle; chooseTitle != nil {
+		config.ChooseTitle = func(number int, playsOriginal bool) *trace.Title {
+			title := chooseTitle(number, playsOriginal)
+			chosen[title.ID] = title
+			return title
+		}
+	}
 	lines, err := Generate(config)
 	if err != nil {
 		return nil, err
@@ -124,15 +123,17 @@ func BuildTrace(config Config) (*trace.Trace, error) {
 	generated, err := trace.Build(lines)
 	if err != nil {
 		return nil, err
+	} else if config.ChooseTitle == nil {
+		return generated, config.Titles.DescribeTitles(generated)
 	}
-	return generated, config.Titles.DescribeTitles(generated)
+	for _, title := range generated.Titles {
+		chosen[title.ID].Index = title.Index
+		*title = *chosen[title.ID]
+	}
+	return generated, nil
 }
 
-func (c Config) getBehavior() behavior {
-	selected := behaviors[slices.Index(ListNames(), c.Name)]
-	selected.popularShare = cmp.Or(c.PopularShare, selected.popularShare)
-	return selected
-}
+func (c Config) getBehavior() behavior { return behaviors[slices.Index(ListNames(), c.Name)] }
 
 func (c Config) validate() error {
 	seconds := c.Duration.Seconds()
@@ -151,8 +152,6 @@ func (c Config) validate() error {
 		return fmt.Errorf("--arrive-within is %s, expected a time within the trace of %s", c.ArrivalDuration, c.Duration)
 	case !(c.OriginalShare >= 0 && c.OriginalShare <= 1):
 		return fmt.Errorf("--original-share is %g, expected 0 to 1", c.OriginalShare)
-	case c.PopularShare > 0 && c.getBehavior().popularTitleCount == 0:
-		return fmt.Errorf("--viewers and --peak-load together need an archive workload, not %s", c.Name)
 	case c.StormAt < 0 || c.StormAt >= c.Duration:
 		return fmt.Errorf("--storm-at is %s, expected a time within the trace of %s", c.StormAt, c.Duration)
 	}

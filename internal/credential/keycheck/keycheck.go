@@ -13,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/archive"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -83,8 +84,6 @@ func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys
 	if keys != nil {
 		recordsByLog[segmentKeyLogName] = []record{{KeyID: keys.GetActiveID()}}
 	}
-	ticker := time.NewTicker(retryInterval)
-	defer ticker.Stop()
 	for recordedEpoch := uint64(0); ; {
 		select {
 		case <-ctx.Done():
@@ -92,7 +91,7 @@ func RecordKeys(ctx context.Context, store Store, catalog *archive.Catalog, keys
 		case use := <-catalog.GetIdentityUses():
 			own := record{KeyID: use.IdentityID, TitleID: segment.EncodeTitleID(use.TitleName)}
 			recordsByLog[identityLogName] = append(recordsByLog[identityLogName], own)
-		case <-ticker.C:
+		case <-time.After(wait.ComputeTickDelay(retryInterval)):
 			if store.GetEpoch() == recordedEpoch {
 				continue
 			}

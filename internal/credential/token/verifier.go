@@ -69,34 +69,36 @@ func NewVerifier(ctx context.Context, config Config, logger *slog.Logger) (_ *Ve
 		}
 	}
 	if config.RevocationsPath != "" {
+		readAt := time.Now()
 		entries, err := v.revocations.readEntries()
 		if err != nil {
 			return nil, fmt.Errorf("--revoked-tokens: %w", err)
 		}
-		v.revocations.entries.Store(&entries)
+		v.revocations.storeSnapshot(entries, readAt)
 		go v.revocations.followFile(ctx, logger)
 	}
 	return v, nil
 }
 
-// Verify is Keys.Verify for all configured keys. It can wait for the identity provider only if mayFetch.
-func (v *Verifier) Verify(text string, mayFetch bool) (_ Grant, err error) {
+// Verify is Keys.Verify for all configured keys. It can wait for the identity provider or the revocations only if mayWait.
+func (v *Verifier) Verify(text string, mayWait bool) (_ Grant, err error) {
 	cached, isCached := v.grants.GetIfPresent(text)
-	if now := time.Now(); !isCached || !now.Before(cached.validUntil) {
+	// validUntil is compared on the monotonic clock, and ExpiresAt on the wall clock, which can jump.
+	if now := time.Now(); !isCached || !now.Before(cached.validUntil) || !now.Before(cached.ExpiresAt) {
 		err = errOtherAlgorithm
 		if v.Keys != nil {
 			cached.Grant, err = v.Keys.Verify(text)
 		}
 		if v.provider != nil && errors.Is(err, errOtherAlgorithm) {
-			cached.Grant, err = v.provider.verifyToken(text, mayFetch)
+			cached.Grant, err = v.provider.verifyToken(text, mayWait)
 		}
 		if err != nil {
 			return Grant{}, err
 		}
-		cached.validUntil = now.Add(min(grantCacheLifetime, cached.ExpiresAt.Sub(now)))
+		cached.validUntil = now.Add(grantCacheLifetime)
 		v.grants.Set(strings.Clone(text), cached)
 	}
-	if err := v.revocations.checkGrant(cached.Grant); err != nil {
+	if err := v.revocations.checkGrant(cached.Grant, mayWait); err != nil {
 		return Grant{}, err
 	}
 	return cached.Grant, nil

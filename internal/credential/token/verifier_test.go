@@ -225,6 +225,18 @@ func TestDirectoriesContainOnlyWhatIsBelowThem(t *testing.T) {
 	require.True(t, all.ContainsTitle("film.mp4") && all.ContainsDirectory(""))
 }
 
+func TestCachedTokenExpiresByTheWallClock(t *testing.T) {
+	verifier, err := NewVerifier(t.Context(), Config{KeysPath: writeKeyFile(t)}, discardLogger)
+	require.NoError(t, err)
+	grant := Grant{TitleID: "film.mp4", ExpiresAt: time.Unix(time.Now().Unix()-3600, 0)}
+	text, err := verifier.Keys.Mint(grant)
+	require.NoError(t, err)
+	// This is the entry of a token that was verified just before the wall clock jumped past its expiry.
+	verifier.grants.Set(text, cachedGrant{Grant: grant, validUntil: time.Now().Add(grantCacheLifetime)})
+	_, err = verifier.Verify(text, true)
+	require.ErrorContains(t, err, "expired")
+}
+
 func TestRevocationsFollowTheirFile(t *testing.T) {
 	keysPath := writeKeyFile(t)
 	path := keysPath + ".txt"
@@ -266,6 +278,25 @@ func TestRevocationsFollowTheirFile(t *testing.T) {
 			}
 			require.Equal(t, step.hasFault, verifier.DescribeFault() != "")
 		}
+	})
+}
+
+func TestOutdatedRevocationsAreReadBeforeAnAnswer(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "revoked.txt")
+	require.NoError(t, os.WriteFile(path, []byte("sub ada"), 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		list, grant := &revocationList{path: path}, Grant{Subject: "ada"}
+		list.storeSnapshot(map[revocation]bool{}, time.Now().Add(-time.Minute))
+		for _, expectedDelay := range []time.Duration{maxRevocationAge, 0} { // No read ends, as with a hung file.
+			startedAt := time.Now()
+			require.NoError(t, list.checkGrant(grant, true))
+			require.Equal(t, expectedDelay, time.Since(startedAt))
+		}
+
+		list.storeSnapshot(map[revocation]bool{}, time.Now().Add(-time.Minute)) // The process was paused for a minute.
+		go list.followFile(t.Context(), discardLogger)
+		require.NoError(t, list.checkGrant(grant, false))
+		require.ErrorIs(t, list.checkGrant(grant, true), errRevoked)
 	})
 }
 

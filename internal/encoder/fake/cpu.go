@@ -30,12 +30,8 @@ func consumeCPU(ctx context.Context, cost time.Duration, suspension *encoder.Sus
 		if now, err := readThreadCPUTime(); err != nil || now-start >= cost {
 			return err
 		}
-		if isSuspended, changed := suspension.GetState(); isSuspended {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-			continue
+		if err := suspension.WaitUntilResumed(ctx); err != nil {
+			return err
 		}
 		for range stepsPerCheck {
 			state ^= state << 13

@@ -99,8 +99,9 @@ func TestSegmentsPlayBetweenThoseOfAnotherX264(t *testing.T) {
 		segments[index], err = fmp4.BuildSegment(clock, uint32(index), samples)
 		require.NoError(t, err)
 	}
-	var err error
-	track.InitSegment, _, err = fmp4.BuildVideoInit(clock, packets.Configuration)
+	configuration, err := avc.DecodeAVCDecConfRec(packets.Configuration)
+	require.NoError(t, err)
+	track.InitSegment, _, err = fmp4.BuildAVCInit(clock, configuration.SPSnalus[0], configuration.PPSnalus)
 	require.NoError(t, err)
 	encoded, err := title.encodeRun(t, segment.Track360p, 1, 2)
 	require.NoError(t, err)

@@ -3,13 +3,17 @@ package ffmpeg
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -23,22 +27,19 @@ func (title *testTitle) playCues(t *testing.T, index int) string {
 
 func TestLongSubtitleWithoutIndexedDurationsInALargeSource(t *testing.T) {
 	t.Parallel()
-	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
-	const text = "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"
-	// The video has 11.5 MB for each second.
-	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=25:d=12 -c:v rawvideo"))
+	video := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", largeRawVideo))
 	for _, options := range []string{"--cues 0:none", "--engage no_cue_duration"} {
-		title := probeTitle(t, mergeMatroska(t, "%s %s %s", video, options, writeTemporaryFile(t, "a.srt", []byte(text))))
+		title := probeTitle(t, mergeMatroska(t, "%s %s %s", video, options, writeTemporaryFile(t, "a.srt", []byte(overlappingCues))))
 		file, scans, err := title.buildSegment(t, firstSubtitleTrack, 0)
 		require.NoError(t, err)
-		require.Contains(t, string(file), longCue)
+		require.Contains(t, string(file), longSubtitleCue)
 		require.Empty(t, scans.started, "the search has reached the start of the source")
-		require.Contains(t, title.playCues(t, 4), longCue, options)
+		require.Contains(t, title.playCues(t, 4), longSubtitleCue, options)
 		require.NotContains(t, title.playCues(t, 5), "long")
 
 		file, scans, err = title.indexSource(t).buildSegment(t, firstSubtitleTrack, 4)
 		require.NoError(t, err)
-		require.Contains(t, string(file), longCue)
+		require.Contains(t, string(file), longSubtitleCue)
 		require.Empty(t, scans.started)
 	}
 }
@@ -93,10 +94,18 @@ func TestSilenceAfterShortMatroskaAudioWithoutATagNeedsEveryPacket(t *testing.T)
 	requireRefusal(t, title.loseMiddleChunk(), firstAudioTrack, 190)
 }
 
+const (
+	longSubtitleCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
+	overlappingCues = "1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"
+	// largeRawVideo has 11.5 MB for each second.
+	largeRawVideo  = "-f lavfi -i color=s=640x480:r=25:d=12 -c:v rawvideo"
+	matroskaCuesID = "\x1C\x53\xBB\x6B"
+)
+
 // removeSubtitleCuePoint assigns the first cue point of the Matroska track 2 to a track that does not exist.
 func removeSubtitleCuePoint(t *testing.T, content []byte) []byte {
-	const cuesID, cueTrack = "\x1C\x53\xBB\x6B", "\xF7\x81\x02"
-	cues := content[bytes.LastIndex(content, []byte(cuesID)):]
+	const cueTrack = "\xF7\x81\x02"
+	cues := content[bytes.LastIndex(content, []byte(matroskaCuesID)):]
 	require.Contains(t, string(cues), cueTrack)
 	cues[bytes.Index(cues, []byte(cueTrack))+len(cueTrack)-1] = 9
 	return content
@@ -104,28 +113,47 @@ func removeSubtitleCuePoint(t *testing.T, content []byte) []byte {
 
 func TestLongSubtitleWithoutACuePointAmongIndexedOnes(t *testing.T) {
 	t.Parallel()
-	const longCue = "00:00:01.000 --> 00:00:09.000\nlong\n\n"
-	text := writeTemporaryFile(t, "a.srt",
-		[]byte("1\n00:00:01,000 --> 00:00:09,000\nlong\n\n2\n00:00:05,000 --> 00:00:05,500\nshort\n"))
+	text := writeTemporaryFile(t, "a.srt", []byte(overlappingCues))
 	small := writeTemporaryFile(t, "small.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=64x64:r=5:d=12 -g 5"))
-	// The video has 11.5 MB for each second.
-	large := writeTemporaryFile(t, "large.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=640x480:r=25:d=12 -c:v rawvideo"))
-	for name, content := range map[string][]byte{
-		"small, ffmpeg":         generateFile(t, "mkv", "-i %s -i %s -c copy", small, text),
-		"small, mkvmerge":       mergeMatroska(t, "%s %s", small, text),
-		"large, with a count":   mergeMatroska(t, "%s %s", large, text),
-		"large, without counts": mergeMatroska(t, "--disable-track-statistics-tags %s %s", large, text),
-	} {
-		assert.Contains(t, probeTitle(t, removeSubtitleCuePoint(t, content)).playCues(t, 4), longCue, name)
-	}
+	large := writeTemporaryFile(t, "large.mkv", generateFile(t, "mkv", largeRawVideo))
 	remuxed := generateFile(t, "mkv", "-i %s -i %s -c copy", large, text)
+	withoutChecksums := generateFile(t, "mkv", "-i %s -i %s -c copy -write_crc32 0", large, text)
+	for name, content := range map[string][]byte{
+		"small, ffmpeg":                    generateFile(t, "mkv", "-i %s -i %s -c copy", small, text),
+		"small, mkvmerge":                  mergeMatroska(t, "%s %s", small, text),
+		"large, with a count":              mergeMatroska(t, "%s %s", large, text),
+		"large, without counts":            mergeMatroska(t, "--disable-track-statistics-tags %s %s", large, text),
+		"large, ffmpeg":                    bytes.Clone(remuxed),
+		"large, ffmpeg, without checksums": bytes.Clone(withoutChecksums),
+	} {
+		assert.Contains(t, probeTitle(t, removeSubtitleCuePoint(t, content)).playCues(t, 4), longSubtitleCue, name)
+	}
 	indexed := newTestTitle(t, removeSubtitleCuePoint(t, bytes.Clone(remuxed))).indexSource(t)
-	assert.Contains(t, indexed.playCues(t, 4), longCue, "large, ffmpeg, indexed")
+	assert.Contains(t, indexed.playCues(t, 4), longSubtitleCue, "large, ffmpeg, indexed")
 
 	for _, content := range [][]byte{mergeMatroska(t, "%s %s", large, text), remuxed} {
 		file, scans, err := probeTitle(t, content).buildSegment(t, firstSubtitleTrack, 4)
 		require.NoError(t, err)
-		require.Contains(t, string(file), longCue)
+		require.Contains(t, string(file), longSubtitleCue)
 		require.Empty(t, scans.started, "every subtitle has a cue point")
 	}
+	intact := probeTitle(t, withoutChecksums)
+	probe := newTestTitle(t, withoutChecksums).indexSource(t).Probe
+	require.NoError(t, intact.encoder.CompareOutput(t.Context(), intact.newJob(firstSubtitleTrack, 0, 1), &probe),
+		"an intact title keeps its version at its index pass")
+}
+
+func TestLongSubtitleWithoutACuePointUnderARecomputedChecksum(t *testing.T) {
+	t.Parallel()
+	content := removeSubtitleCuePoint(t,
+		generateFile(t, "mkv", "-i %s "+largeRawVideo+" -c:s copy", writeTemporaryFile(t, "a.srt", []byte(overlappingCues))))
+	_, checksum, hasChecksum := bytes.Cut(content[bytes.LastIndex(content, []byte(matroskaCuesID)):], []byte("\xBF\x84"))
+	require.True(t, hasChecksum)
+	binary.LittleEndian.PutUint32(checksum, crc32.ChecksumIEEE(checksum[crc32.Size:]))
+	require.Contains(t, newTestTitle(t, content).indexSource(t).playCues(t, 4), longSubtitleCue)
+	var symptom error
+	if cues := probeTitle(t, content).playCues(t, 4); !strings.Contains(cues, longSubtitleCue) {
+		symptom = fmt.Errorf("segment 4 is %q, expected the cue %q", cues, longSubtitleCue)
+	}
+	knownbug.Expect(t, symptom)
 }

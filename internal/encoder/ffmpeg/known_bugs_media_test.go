@@ -2,9 +2,11 @@ package ffmpeg
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +46,29 @@ func TestMatroskaAudioGapPlaysAroundAMissingChunk(t *testing.T) {
 	job.File = gappedFile{title.file, []source.Range{{Start: offset, End: offset + 1<<20}}}
 	err := title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })
 	expectSymptom(t, reader.IsDamage(err), "segment 125 is refused: %v", err)
+}
+
+type failureCountingFile struct {
+	source.File
+	failureCount atomic.Int64
+}
+
+func (f *failureCountingFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(ctx, buffer, offset)
+	if reader.IsDamage(err) {
+		f.failureCount.Add(1)
+	}
+	return count, err
+}
+
+func TestMatroskaAudioInAMissingChunkIsRefusedAfterFewReads(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i sine=d=12 "+largeRawVideo+" -c:a flac"))
+	job, middle := title.newJob(firstAudioTrack, 3, 4), title.file.Size()/2
+	file := &failureCountingFile{File: gappedFile{title.file, []source.Range{{Start: middle, End: middle + 16<<20}}}}
+	job.File = file
+	require.True(t, reader.IsDamage(title.encoder.Encode(t.Context(), job, func(uint32, []byte) error { return nil })))
+	knownbug.ExpectExcess(t, "the number of failed reads", file.failureCount.Load(), 10, 50)
 }
 
 func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {

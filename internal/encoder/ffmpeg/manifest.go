@@ -70,7 +70,7 @@ func computeDuration(description *media.Description, tracks []segment.TrackInfo)
 	return min(duration, segment.GetStart(lastIndex+1)), nil
 }
 
-// addCosts sets manifest.SourceCosts and manifest.CostFactors.
+// addCosts sets manifest.SourceCosts, manifest.CostFactors and manifest.PreviewTimes.
 func (p *titleProbe) addCosts(manifest *segment.Manifest) {
 	video, origin := p.data.Description.Video, p.data.Description.Origin
 	if video == nil {
@@ -89,7 +89,14 @@ func (p *titleProbe) addCosts(manifest *segment.Manifest) {
 		extents = container.ListIntervalExtents(p.pages[indexed.Page], indexed.Timescale, video.End)
 	}
 	manifest.CostFactors = transcode.EstimateCostFactors(video)
-	if manifest.SourceCosts = container.ComputeSourceCosts(extents, origin, firstFrameTimes); manifest.SourceCosts == nil {
+	for ordinal, track := range transcode.ListRenditions(video) {
+		manifest.CostFactors.PixelCounts[ordinal] = uint32(track.Width * track.Height)
+	}
+	manifest.SourceCosts, manifest.PreviewTimes = container.ComputeSourceCosts(extents, origin, firstFrameTimes)
+	if manifest.SourceCosts != nil {
+		manifest.CostFactors.ShortGOPSeconds = segment.FindShortGOP(manifest.PreviewTimes)
+		manifest.PreviewTimes = manifest.ListPreviewTimes()
+	} else {
 		// segment.WorkModel assumes a typical size for each segment.
 		manifest.CostFactors.Decode *= float32(segment.ComputeSizeFactor(p.source.Size() / int64(manifest.SegmentCount())))
 	}

@@ -19,7 +19,7 @@ import (
 func (p *titleProbe) planCopies(ctx context.Context, manifest *segment.Manifest, limits remux.Limits) (err error) {
 	video, content := p.data.Description.Video, source.NewReader(source.LimitReadAhead(ctx, 0), p.file)
 	source := p.data.NewRemuxSource(content, p.pages.LoadPage)
-	source.Pages = p.pages
+	source.Pages, source.MayReadAll = p.pages, p.data.IsComplete
 	source.IsCached = video != nil && video.HasAllInheritedSets && p.isSmall() && p.file.NewSparseReader(ctx) != nil
 	p.data.Remux, err = remux.NewPlan(source, manifest, limits)
 	return err

@@ -12,7 +12,7 @@ import (
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
@@ -212,18 +212,37 @@ func TestGainedOriginalWithAnOpenGOPKeepsTheStoredVersion(t *testing.T) {
 			"-f lavfi -i testsrc2=s=320x240:r=25:d=3.2,noise=alls=60:allf=t -qp 12 %s%s", hevcEncoder, options))
 	}
 	closed, open := "file "+generatePart("")+"\n", "file "+generatePart(":open-gop=1")+"\n"
-	list := writeTemporaryFile(t, "list", []byte(closed+open+strings.Repeat(closed, 6)))
-	title := probeTitle(t, generateFile(t, "mkv", "-f concat -safe 0 -i %s -c copy", list))
-	require.Greater(t, len(title.file.data), remux.MaxFullyInspectedBytes)
-	title.encoder.copyLimits = remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond}
-	var err error
-	title.Probe, err = title.reprobeSource(t)
-	require.NoError(t, err)
-	require.NotNil(t, title.Manifest.FindTrack(segment.TrackOriginal), title.Manifest.Original.Refusals)
-	if _, err = title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 3, 4)); err != nil {
-		require.ErrorIs(t, err, segment.ErrSuperseded)
+	for _, testCase := range []struct {
+		list                                string
+		isLarge, isIndexed, expectsOriginal bool
+	}{
+		{list: closed + open + strings.Repeat(closed, 6)},
+		{list: closed + open + strings.Repeat(closed, 6), isLarge: true},
+		{list: closed + open + strings.Repeat(closed, 6), isLarge: true, isIndexed: true},
+		{list: strings.Repeat(closed, 8), expectsOriginal: true},
+		{list: strings.Repeat(closed, 8), isLarge: true},
+		{list: strings.Repeat(closed, 8), isLarge: true, isIndexed: true, expectsOriginal: true},
+	} {
+		arguments := "-f concat -safe 0 -i %s -c copy"
+		if testCase.isLarge {
+			arguments += " -reserve_index_space 70000000"
+		}
+		title := probeTitle(t, generateFile(t, "mkv", arguments, writeTemporaryFile(t, "list", []byte(testCase.list))))
+		require.Greater(t, len(title.file.data), remux.MaxFullyInspectedBytes)
+		title.encoder.copyLimits = remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond}
+		probe, err := title.reprobeSource(t)
+		require.NoError(t, err)
+		if title.Probe = probe; testCase.isIndexed {
+			title.encoder.copyLimits.Stored = probe.Manifest
+			require.NoError(t, encoder.CompareFields(probe.Manifest, title.indexSource(t).Manifest.OmitAddedTracks(probe.Manifest)))
+		}
+		if testCase.expectsOriginal {
+			require.Len(t, title.remuxTrack(t, segment.TrackOriginal), 1+len(title.Manifest.Original.Tracks[0].Starts))
+		} else {
+			require.Empty(t, title.Manifest.Original.Tracks, testCase)
+			require.Contains(t, title.Manifest.Original.Refusals[segment.TrackOriginal], "no encode can replace")
+		}
 	}
-	knownbug.Expect(t, err)
 }
 
 func TestRenditionsAreAlignedWithLongGOPsOfVP9(t *testing.T) {

@@ -39,8 +39,12 @@ func TestStoredVersionKeepsTheGridOfItsCopiedAudio(t *testing.T) {
 	t.Parallel()
 	data := generateFilm(t, "mp4", "-g 100")
 	for _, keepsGrid := range []bool{false, true} {
-		title := probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: 8e6, KeepsAudioGrid: keepsGrid})
-		title.encoder.copyLimits.KeepsAudioGrid = false
+		limits := remux.Limits{VideoBitsPerSecond: 8e6}
+		if keepsGrid {
+			limits.Stored = &segment.Manifest{}
+		}
+		title := probeWithLimits(t, data, limits)
+		title.encoder.copyLimits.Stored = nil
 		probe, err := title.reprobeSource(t)
 		require.NoError(t, err)
 		require.Equal(t, title.Manifest.Original, probe.Manifest.Original)

@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
+	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -47,6 +48,9 @@ type titleProbe struct {
 	metadata *matroska.Metadata
 	data     reader.TitleData
 	pages    container.Pages
+	// chapters holds those of the container, with source timestamps, and chapterCues those of a sidecar.
+	chapters    []segment.Chapter
+	chapterCues []subtitles.Cue
 }
 
 func (e *Encoder) probeFile(
@@ -75,6 +79,9 @@ func (e *Encoder) probeFile(
 	manifest, err := p.buildManifest(ctx, file)
 	if err == nil {
 		err = p.planCopies(ctx, manifest, e.copyLimits)
+	}
+	if err == nil && manifest.FindTrack(segment.TrackOriginal) != nil {
+		manifest.PreviewTimes = nil
 	}
 	if err == nil {
 		p.data.UnreadRanges = recorder.SelectRanges()
@@ -111,12 +118,14 @@ func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 	}
 	if p.tables, err = mp4.ReadTables(packets, fragments); err == nil {
 		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
-		return p.tables.DescribePlainFile(packets), nil
+		p.chapters, err = p.tables.ReadChapters(container.NewReader(p.source))
+		return p.tables.DescribePlainFile(packets), reader.IgnoreDamage(err)
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
 	if p.metadata, err = matroska.ReadMetadata(packets); err == nil {
-		return p.metadata.DescribePlainFile(packets), nil
+		p.chapters, err = p.metadata.ReadChapters(packets)
+		return p.metadata.DescribePlainFile(packets), reader.IgnoreDamage(err)
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
@@ -203,6 +212,7 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	if err != nil {
 		return nil, err
 	}
+	bitmapTracks := p.listBitmapTracks()
 	subtitleTracks, err := p.listSubtitleTracks(ctx, file)
 	if err != nil {
 		return nil, err
@@ -212,8 +222,8 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 		return nil, err
 	}
 	manifest := &segment.Manifest{
-		Duration: duration, Tracks: append(tracks, subtitleTracks...),
-		Warnings: p.data.Description.Warnings, SourceBitsPerSecond: p.estimateSourceBitrate(duration),
+		Duration: duration, Tracks: append(tracks, subtitleTracks...), Chapters: p.listChapters(duration),
+		Warnings: p.data.Description.Warnings, SourceBitsPerSecond: p.estimateSourceBitrate(duration), BitmapSubtitles: bitmapTracks,
 	}
 	p.addCosts(manifest)
 	return manifest, nil

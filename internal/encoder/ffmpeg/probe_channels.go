@@ -6,16 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -26,6 +31,8 @@ const (
 	// A source that is not read whole is judged by channelSampleCount evenly spaced ranges of channelSampleSeconds.
 	channelSampleCount, channelSampleSeconds = 6, 5
 	channelProbeConcurrency                  = 4
+	// findSurroundExcerpt reads excerptDuration of each range. Its level is well above maxSilentSample, so that it agrees.
+	excerptDuration, excerptSurroundLevel = time.Second, 2.0 * maxSilentSample / math.MaxInt16
 )
 
 var errSurroundSample = errors.New("a channel after the first two is not silent")
@@ -48,11 +55,14 @@ func (p *titleProbe) detectUnusedChannels(ctx context.Context) error {
 
 // carriesOnlyStereo stops at the first sound in another channel, which in most films is within the first seconds.
 func (p *titleProbe) carriesOnlyStereo(ctx context.Context, audio *media.Audio) (isAudible bool, _ error) {
+	if isFound, err := p.findSurroundExcerpt(ctx, audio); isFound || err != nil {
+		return false, err
+	}
 	description, rangeOptions := p.data.Description, [][]string{nil}
 	if !p.readsEveryPacket && !p.isSmall() {
 		rangeOptions = [][]string{{"-t", fmt.Sprint(channelSampleSeconds)}}
 		for index := 1; index < channelSampleCount; index++ {
-			start := audio.Start - description.Start + (audio.End-audio.Start)/channelSampleCount*time.Duration(index)
+			start := computeChannelSampleStart(audio, index) - description.Start
 			rangeOptions = append(rangeOptions, append([]string{"-ss", fmt.Sprintf("%f", start.Seconds())}, rangeOptions[0]...))
 		}
 	}
@@ -74,6 +84,26 @@ func (p *titleProbe) carriesOnlyStereo(ctx context.Context, audio *media.Audio) 
 		}
 	}
 	return isAudible, nil
+}
+
+func computeChannelSampleStart(audio *media.Audio, index int) time.Duration {
+	return audio.Start + (audio.End-audio.Start)/channelSampleCount*time.Duration(index)
+}
+
+// findSurroundExcerpt reports whether the start of a sampled range proves surround sound.
+// For most films in MP4 and Matroska, that saves each launch of ffmpeg, which takes 0.1 s.
+func (p *titleProbe) findSurroundExcerpt(ctx context.Context, audio *media.Audio) (isFound bool, err error) {
+	packets := container.NewReader(p.source)
+	for index := 0; index < channelSampleCount && p.data.GetIndex().HasStream(audio.Index) && !isFound && err == nil; index++ {
+		start := computeChannelSampleStart(audio, index)
+		timeRange := media.TimeRange{Stream: &audio.Stream, Kind: segment.KindAudio, Start: start, End: start + excerptDuration}
+		var excerpt *container.Excerpt
+		if excerpt, err = p.data.GetIndex().FindExcerpt(packets, p.pages.LoadPage, timeRange); err == nil && len(excerpt.Samples) > 0 {
+			command := input.NewExcerptInput(excerpt, packets, timeRange, reader.KeepEveryPacket).Command
+			isFound, err = transcode.HasCenterSound(ctx, p.runner, command, excerptSurroundLevel)
+		}
+	}
+	return isFound, reader.IgnoreDamage(err)
 }
 
 // measureStereoPeak reads interleaved 16-bit samples. It fails with errSurroundSample at the first sound after two channels.

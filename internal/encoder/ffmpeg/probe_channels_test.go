@@ -1,11 +1,14 @@
 package ffmpeg
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/segment"
 )
 
 func TestOnlyUnusedSurroundChannelsCostNoLevel(t *testing.T) {
@@ -35,5 +38,22 @@ func TestOnlyUnusedSurroundChannelsCostNoLevel(t *testing.T) {
 				require.InEpsilon(t, expectedPeak, slices.Max(samples[48_000:52_800]), 0.1)
 			})
 		}
+	}
+}
+
+func TestProbeOfSurroundSoundLaunchesNoFFmpeg(t *testing.T) {
+	requireResidentEncoder(t)
+	sources := map[string][]byte{}
+	for extension, codec := range map[string]string{"mp4": "aac", "mkv": "ac3"} {
+		sources[extension] = generateFile(t, extension,
+			`-f lavfi -i aevalsrc=sin(2000*t)/2|0|sin(900*t)/20*gt(t\,3)|0|0|0:c=5.1:s=48000:d=6 -c:a %s`, codec)
+	}
+	scriptPath := wrapFFmpeg(t)
+	for extension, data := range sources {
+		require.NoError(t, os.WriteFile(scriptPath, nil, 0o600))
+		title := newTestTitle(t, data)
+		require.NoError(t, os.WriteFile(scriptPath, []byte("exit 1"), 0o600))
+		_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+		require.NoError(t, err, extension)
 	}
 }

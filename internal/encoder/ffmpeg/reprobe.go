@@ -20,8 +20,7 @@ func (e *Encoder) AdoptSettings(stored *segment.Manifest) encoder.Encoder {
 	prober := *e
 	// A version without an original can gain one under the current limit.
 	prober.usesBFrames, prober.copyLimits.AudioBitsPerSecond = false, 0
-	prober.copyLimits.KeepsAudioGrid = stored.Original.PairedAudio == 0
-	if prober.copyLimits.KeepsGrid = !stored.Original.HasAlignedRenditions; len(stored.Original.Tracks) > 0 {
+	if prober.copyLimits.Stored = stored; len(stored.Original.Tracks) > 0 {
 		prober.copyLimits.VideoBitsPerSecond = math.MaxInt32
 	}
 	for _, track := range stored.Tracks {
@@ -54,6 +53,9 @@ func (e *Encoder) CompareOutput(ctx context.Context, job encoder.Job, probe *enc
 	}
 	if stored.Remux != nil && probed.Remux != nil {
 		stored.Remux.AdoptAddedTracks(job.Manifest, probed.Remux)
+	}
+	if stored.Matroska != nil && probed.Matroska != nil {
+		stored.Matroska.AdoptBitmapTracks(probed.Matroska)
 	}
 	if err := encoder.CompareFields(stored, probed); err != nil {
 		return err

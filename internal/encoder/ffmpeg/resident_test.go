@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -109,5 +110,49 @@ func TestBothResizersYieldTheSamePicture(t *testing.T) {
 			}
 			require.Less(t, squaredError/float64(len(pictures[0])), 1.5, "%s to %s", size, track)
 		}
+	}
+}
+
+func TestStillPicturesAreRepeatedUntilTheirSmallestChange(t *testing.T) {
+	t.Parallel()
+	requireResidentEncoder(t)
+	// A dot in the last corner is black or white. Its changes lie in a GOP, at its end, at its start and in adjacent frames.
+	const width, height, frameCount = 1288, 724, 100
+	changes := []int{21, 49, 50, 71, 72}
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=black:s=%dx%d:d=4 -vf "+
+		"drawbox=iw-8:ih-8:8:8:white:fill:enable='between(n,21,48)+between(n,50,70)+gte(n,72)' -qp 0 -preset ultrafast", width, height))
+	title.threadCount = 1
+	for _, track := range title.Manifest.Tracks[:2] {
+		segments, err := title.encodeRun(t, track.Track, 0, 2)
+		require.NoError(t, err)
+		corners := runFFmpeg(t, slices.Concat(track.InitSegment, segments[0], segments[1]),
+			"-xerror -i - -vf format=gray,crop=1:1:iw-1:ih-1 -f rawvideo -")
+		require.Len(t, corners, frameCount)
+		var found []int
+		for index := 1; index < frameCount; index++ {
+			if corners[index] > 128 != (corners[index-1] > 128) {
+				found = append(found, index)
+			}
+		}
+		require.Equal(t, changes, found, "track %s", track.Track)
+		samples, err := fmp4.ParseSegment(fmp4.NewVideoClock(track.FrameRate, false), segments[0])
+		require.NoError(t, err)
+		skippedSlice := h264.BuildSkippedSlice((track.Width + 15) / 16 * ((track.Height + 15) / 16))
+		require.Equal(t, h264.JoinUnits([][]byte{h264.AddDefaultWeights(skippedSlice, 40)}), samples[40].Data)
+	}
+	require.Empty(t, title.warnings.String())
+}
+
+func TestDotsAndThinLinesAreNotMistakenForAStillPicture(t *testing.T) {
+	t.Parallel()
+	requireResidentEncoder(t)
+	const firstFrame, frameCount = 20, 50
+	for _, box := range []string{"1:1:white", "iw:1:0x111111"} { // Neither changes a block by one level on average.
+		title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i color=black:s=640x360:d=2 -vf "+
+			"drawbox=0:100:%s:fill:enable='gte(n,%d)' -qp 0 -preset ultrafast", box, firstFrame))
+		title.threadCount = 1
+		samples := runFFmpeg(t, title.encodeTrack(t, segment.Track360p, 1), "-i - -vf format=gray,crop=1:1:0:100 -f rawvideo -")
+		require.Len(t, samples, frameCount)
+		require.Equal(t, firstFrame, slices.IndexFunc(samples, func(luma byte) bool { return luma > 8 }), box)
 	}
 }

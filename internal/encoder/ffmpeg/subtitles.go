@@ -1,6 +1,8 @@
 package ffmpeg
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -71,50 +74,79 @@ func (r *titleReader) readCues(ctx context.Context, job *transcode.Job) ([]subti
 	return r.decodeTextPackets(timeRange, job.Manifest.FindTrack(job.Track).Language)
 }
 
-// encodingSampleMargin is how far around a job the packets of a stream that is not UTF-8 are read, to detect its encoding.
-const encodingSampleMargin = time.Minute
+// neighborMargin is how far the packets of a stream are read to detect its encoding, or its use of backslash codes.
+const neighborMargin = time.Minute
 
-// readEncodingSample returns the intact packets within encodingSampleMargin of timeRange, as lines.
-func (r *titleReader) readEncodingSample(timeRange media.TimeRange) (lines []byte, _ error) {
+// readNeighbors returns the packets within neighborMargin of timeRange. Malformed ones are empty.
+// With an error, it returns those that it could read.
+func (r *titleReader) readNeighbors(timeRange media.TimeRange) (neighbors [][]byte, _ error) {
 	packets := container.NewReader(r.Source)
-	timeRange.Start, timeRange.End = timeRange.Start-encodingSampleMargin, timeRange.End+encodingSampleMargin
+	timeRange.Start, timeRange.End = timeRange.Start-neighborMargin, timeRange.End+neighborMargin
 	excerpt, err := r.Data.GetIndex().FindExcerpt(packets, r.LoadPage, timeRange)
-	for index := 0; err == nil && index < len(excerpt.Samples); index++ {
-		var packet []byte
-		packet, err = excerpt.ReadPayload(packets, excerpt.Samples[index])
-		lines, err = append(append(lines, packet...), '\n'), reader.IgnoreDamage(err)
+	for index := 0; excerpt != nil && reader.IgnoreDamage(err) == nil && index < len(excerpt.Samples); index++ {
+		packet, readErr := excerpt.ReadPayload(packets, excerpt.Samples[index])
+		if neighbors = append(neighbors, slices.Clone(packet)); !reader.IsDecodingFailure(readErr) {
+			err = cmp.Or(readErr, err)
+		}
 	}
-	return lines, err
+	return neighbors, err
+}
+
+func (r *titleReader) readLayout(stream *media.Stream) (subtitles.Layout, error) {
+	configuration, err := r.Data.GetIndex().ReadCodecConfiguration(r.LoadPage, stream.Index)
+	videoHeight := cmp.Or(r.Data.Description.Video, &media.Video{Height: 1}).Height
+	return subtitles.ParseLayout(stream.Codec, configuration, videoHeight), reader.IgnoreUnsupported(err)
 }
 
 func (r *titleReader) decodeTextPackets(timeRange media.TimeRange, language string) (cues []subtitles.Cue, err error) {
-	reader, origin := container.NewReader(r.Source), r.Data.Description.Origin
-	excerpt, err := r.Data.GetIndex().FindExcerpt(reader, r.LoadPage, timeRange)
+	packets, origin := container.NewReader(r.Source), r.Data.Description.Origin
+	excerpt, err := r.Data.GetIndex().FindExcerpt(packets, r.LoadPage, timeRange)
 	if err != nil {
 		return nil, err
 	}
-	readSample := sync.OnceValues(func() ([]byte, error) { return r.readEncodingSample(timeRange) })
+	layout, err := r.readLayout(timeRange.Stream)
+	if err != nil {
+		return nil, err
+	}
+	readSample := sync.OnceValues(func() ([][]byte, error) { return r.readNeighbors(timeRange) })
 	for _, sample := range excerpt.Samples {
 		start, end := excerpt.Timescale.ConvertToDuration(sample.PTS), excerpt.Timescale.ConvertToDuration(sample.PTS+sample.Duration)
 		if end <= timeRange.Start {
 			continue
 		}
-		packet, err := excerpt.ReadPayload(reader, sample)
-		if err != nil {
+		var addition []byte
+		if timeRange.Stream.Codec == subtitles.CodecText && r.Data.Matroska != nil {
+			addition, err = matroska.ReadBlockAddition(packets, sample)
+			addition = slices.Clone(addition) // The next read can replace it.
+		}
+		packet, payloadErr := excerpt.ReadPayload(packets, sample)
+		if err := cmp.Or(err, payloadErr); err != nil {
 			return nil, fmt.Errorf("read the subtitle at %s: %w", start-origin, err)
 		}
-		text, err := subtitles.DecodePacket(timeRange.Stream.Codec, packet)
+		var neighbors [][]byte
+		if subtitles.NeedsNeighbors(timeRange.Stream.Codec, packet) {
+			// The range depends only on the cue, so that all its segments show the same text.
+			cueStart := media.TimeRange{Stream: timeRange.Stream, Kind: timeRange.Kind, Start: start, End: start}
+			neighbors, err = r.readNeighbors(cueStart)
+			// A missing chunk can return, and its cues would then give the later segments another text.
+			if err != nil && !reader.IsDecodingFailure(err) && subtitles.NeedsNeighbors(timeRange.Stream.Codec, packet, neighbors...) {
+				return nil, fmt.Errorf("read the subtitles around %s: %w", start-origin, err)
+			}
+		}
+		text, err := subtitles.DecodePacket(timeRange.Stream.Codec, packet, neighbors...)
 		if err != nil {
 			lines, readErr := readSample()
 			if readErr != nil {
 				return nil, readErr
 			}
-			text, err = subtitles.DecodeLegacyPacket(timeRange.Stream.Codec, packet, lines, language)
+			joined := bytes.Join(lines, []byte("\n"))
+			text, err = subtitles.DecodeLegacyPacket(timeRange.Stream.Codec, packet, joined, language, neighbors...)
 		}
 		if err != nil {
 			return nil, problem.Errorf(problem.SourceDamaged, "decode the subtitle at %s: %w", start-origin, err)
 		}
-		cues = append(cues, subtitles.Cue{Start: start - origin, End: end - origin, Text: text})
+		settings := layout.ReadSettings(timeRange.Stream.Codec, packet, addition)
+		cues = append(cues, subtitles.Cue{Start: start - origin, End: end - origin, Text: text, Settings: settings})
 	}
 	return cues, nil
 }

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -46,9 +48,26 @@ func TestSubtitlesBecomeWebVTT(t *testing.T) {
 		require.Empty(t, title.Manifest.Warnings, name)
 		require.Equal(t, name == "sidecar", len(title.Manifest.Tracks) == 2, name)
 		const secondCue = "00:00:01.500 --> 00:00:03.250\n<i>più</i> &amp; more\nline\n\n"
-		for index, expected := range []string{"00:00:00.500 --> 00:00:01.000\nfirst\n\n" + secondCue, secondCue, ""} {
+		firstTiming := "00:00:00.500 --> 00:00:01.000"
+		if strings.Contains(name, "webvtt") {
+			firstTiming += " line:0"
+		}
+		for index, expected := range []string{firstTiming + "\nfirst\n\n" + secondCue, secondCue, ""} {
 			require.Equal(t, expected, title.encodeCues(t, uint32(index)), name)
 		}
+	}
+}
+
+func TestEmbeddedEventsKeepTheirPositions(t *testing.T) {
+	t.Parallel()
+	videoPath := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=64x64:d=2"))
+	scriptPath := writeTemporaryFile(t, "a.ass", []byte("[Script Info]\nScriptType: v4.00+\nPlayResX: 1000\nPlayResY: 500\n\n"+
+		"[V4+ Styles]\nFormat: Name, Alignment\nStyle: Sign,8\n\n"+
+		"[Events]\nFormat: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n"+
+		"Dialogue: 0,0:00:00.50,0:00:01.00,Sign,,0,0,0,,{\\pos(300,100)}a<script>\n"))
+	for _, options := range []string{"", "--compression 0:zlib"} {
+		title := probeTitle(t, mergeMatroska(t, "%s %s %s", videoPath, options, scriptPath))
+		require.Equal(t, "00:00:00.500 --> 00:00:01.000 line:20.0% position:30.0%\na&lt;script&gt;\n\n", title.encodeCues(t, 0))
 	}
 }
 
@@ -94,12 +113,12 @@ func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
 	t.Parallel()
 	data := generateFile(t, "mkv", "-f lavfi -i color=s=64x64:d=2 -i %s -c:s copy -write_crc32 0",
 		writeTemporaryFile(t, "a.srt", []byte(subRipFile)))
-	title := probeTitle(t, bytes.Replace(data, []byte("S_TEXT/UTF8"), []byte("S_HDMV/PGS\x00"), 1),
+	title := probeTitle(t, bytes.Replace(data, []byte("S_TEXT/UTF8"), []byte("S_DVBSUB\x00\x00\x00"), 1),
 		source.Sidecar{Name: "film.srt", Suffix: ".srt", Data: []byte(subRipFile + "\x92")},
 		source.Sidecar{Suffix: ".default.pt-BR.srt", Data: []byte(subRipFile)})
 	require.Equal(t, []string{"subtitles-0/pt-BR//true"}, describeTracks(title)[1:])
 	require.Len(t, title.Manifest.Warnings, 2)
-	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 (hdmv_pgs_subtitle) has no track")
+	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 (dvb_subtitle) has no track")
 	require.Contains(t, title.Manifest.Warnings[1], `subtitle file "film.srt" has no track: line 9 is not valid UTF-8`)
 }
 
@@ -204,4 +223,55 @@ func TestEmbeddedSubtitlesInALegacyEncodingAreDecoded(t *testing.T) {
 			generateFile(t, "mkv", "-f lavfi -i color=s=64x64:r=1:d=52 -i %s -c:s copy", writeTemporaryFile(t, "a.srt", file)))
 		require.Contains(t, title.encodeCues(t, 10), text)
 	}
+}
+
+func TestNeighborsDecideWhetherABackslashInAnEmbeddedCueIsText(t *testing.T) {
+	t.Parallel()
+	videoPath := writeTemporaryFile(t, "video.mp4", generateFile(t, "mp4", "-f lavfi -i color=s=64x64:r=1:d=130"))
+	for _, test := range []struct{ text, neighbor, expected string }{
+		{`log in as acme\Nina`, "two\nlines", `log in as acme\Nina`},
+		{`open Documents\Notes`, "two\nlines", `open Documents\Notes`},
+		{`the FBI\Nand me`, `Yes,\Nsir`, "the FBI\nand me"},
+		{`good morning\Neveryone`, "one line", "good morning\neveryone"},
+	} {
+		// The cue lasts until its neighbor is over a minute ago.
+		subRip := writeTemporaryFile(t, "a.srt", fmt.Appendf(nil,
+			"1\n00:00:01,000 --> 00:00:02,000\n%s\n\n2\n00:00:50,000 --> 00:02:05,000\n%s\n", test.neighbor, test.text))
+		title := probeTitle(t, generateFile(t, "mkv", "-i %s -i %s -c copy", videoPath, subRip))
+		for _, index := range []uint32{61, 25} {
+			require.Equal(t, "00:00:50.000 --> 00:02:05.000\n"+test.expected+"\n\n", title.encodeCues(t, index), "segment %d", index)
+		}
+	}
+}
+
+func TestCueWithABackslashIsRefusedOnlyIfAMissingChunkCanChangeItsText(t *testing.T) {
+	t.Parallel()
+	videoPath := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=96x96:r=10:d=80 -c:v rawvideo"))
+	for _, test := range []struct{ text, neighbor, expected string }{
+		{`one\Ntwo`, `Yes,\Nsir`, "one\ntwo"},
+		{`one\Ntwo,\Nthree`, "one line", "one\ntwo,\nthree"},
+		{`C:\Users\Nina`, "one line", `C:\Users\Nina`},
+		{`acme\Nina`, "one line", ""},
+	} {
+		subRip := writeTemporaryFile(t, "a.srt", fmt.Appendf(nil, "1\n00:00:01,000 --> 00:00:02,000\n%s\n\n"+
+			"2\n00:00:05,000 --> 00:00:06,000\n%s\n\n3\n00:00:40,000 --> 00:00:41,000\ntwo\nlines\n", test.text, test.neighbor))
+		title := probeTitle(t, generateFile(t, "mkv", "-i %s -i %s -c copy", videoPath, subRip))
+		title.loseMiddleChunk().file.faultMargin = 1 << 20
+		if test.expected != "" {
+			require.Contains(t, title.playCues(t, 0), "\n"+test.expected+"\n")
+			continue
+		}
+		_, _, err := title.buildSegment(t, firstSubtitleTrack, 0)
+		require.Equal(t, problem.SourceDamaged, problem.GetCode(err), "error: %v", err)
+		title.file.fault.Store(nil)
+		require.Contains(t, title.playCues(t, 0), "\n"+test.text+"\n")
+	}
+}
+
+func TestSidecarWithAnErrorIsAWarning(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mkv", "-f lavfi -i color=s=64x64:d=2"),
+		source.Sidecar{Name: "film.sbv", Suffix: ".sbv", Err: errors.New("its format is not supported")})
+	require.Nil(t, title.Manifest.FindTrack(firstSubtitleTrack))
+	require.Equal(t, []string{`subtitle file "film.sbv" has no track: its format is not supported`}, title.Manifest.Warnings)
 }

@@ -13,3 +13,10 @@ func TestASlowSourceRefusesNobodyBelowItsCapacity(t *testing.T) {
 	}
 	knownbug.ExpectExcess(t, "the number of viewers who wait over a second", slow.run(t).refusedCount, 0, 2)
 }
+
+func TestASourceThatBecomesASecondSlowerDefersFewNewcomers(t *testing.T) {
+	result := makeDelayedModel(30*time.Second, func(now time.Duration) time.Duration {
+		return min(max(now-55*time.Second, 0), 1200*time.Millisecond)
+	}).run(t)
+	knownbug.ExpectExcess(t, "the number of viewers who wait over 3 s", result.lateCount, 200, 700)
+}

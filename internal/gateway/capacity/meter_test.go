@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,10 +25,56 @@ type model struct {
 	// The resource stops for pauseDuration after 50 s. slowShare of the operations take 8 s outside its queue.
 	pauseDuration time.Duration
 	slowShare     float64
+	// From 50 s on, the resource runs at stallSpeed for stallDuration of every 8 s, and stallShare of the operations take 1.5 s.
+	stallDuration          time.Duration
+	stallSpeed, stallShare float64
+	// getExtraLatency, if set, is the mean latency that an operation has outside the queue, beyond latency.
+	getExtraLatency func(now time.Duration) time.Duration
+	// sessionDuration, if set, is the mean time after which a viewer leaves and a newcomer arrives.
+	sessionDuration time.Duration
+	// movedCount playing viewers arrive from other gateways between 60 and 63 s.
+	movedCount int
 
-	// The results. A refusal is a wait of over a second.
-	playingCount, refusedCount int
-	longestLatency             time.Duration
+	// The results. A refusal is a wait of over a second, and a late start one of over 3 s.
+	playingCount, refusedCount, lateCount int
+	longestLatency                        time.Duration
+	// freeAt is the end of the queue.
+	freeAt time.Duration
+}
+
+// serveOperation returns the latency of an operation that starts at now.
+func (m *model) serveOperation(now time.Duration, random *rand.Rand) time.Duration {
+	cost := gopDuration / time.Duration(m.viewerCapacity)
+	isStalled := func(at time.Duration) bool { return at > 50*time.Second && at%(8*time.Second) < m.stallDuration }
+	if m.freeAt = max(m.freeAt, now); isStalled(m.freeAt) {
+		cost = time.Duration(float64(cost) / m.stallSpeed)
+	}
+	if m.freeAt += cost; isStalled(now) && random.Float64() < m.stallShare {
+		return 1500 * time.Millisecond
+	} else if random.Float64() < m.slowShare {
+		return 8 * time.Second
+	}
+	latency := m.freeAt - now + m.latency
+	if m.getExtraLatency != nil {
+		latency += time.Duration(float64(m.getExtraLatency(now)) * (1 + random.ExpFloat64()) / 2)
+	}
+	m.longestLatency = max(m.longestLatency, latency)
+	return latency
+}
+
+func (m *model) countLateStart(isPlaying bool) {
+	if !isPlaying {
+		m.lateCount++
+	}
+}
+
+func (m *model) moveViewers(random *rand.Rand, runAfter func(time.Duration, func()), play func(number int)) {
+	for number := range m.movedCount {
+		runAfter(time.Minute+time.Duration(random.Int64N(int64(3*time.Second))), func() {
+			m.playingCount++
+			play(number)
+		})
+	}
 }
 
 // run plays for two minutes. A newcomer asks again after each tick, or after 1 to 3 s if the resource is full.
@@ -35,30 +82,31 @@ func (m *model) run(t *testing.T) *model {
 	synctest.Test(t, func(*testing.T) {
 		random, meters := rand.New(rand.NewPCG(1, 1)), make([]Meter, m.gatewayCount)
 		events := map[time.Duration][]func(){}
-		var now, freeAt time.Duration
+		var now time.Duration
 		runAfter := func(delay time.Duration, event func()) {
 			at := (now + delay).Truncate(stepDuration) + stepDuration
 			events[at] = append(events[at], event)
 		}
 		startOperation := func(meter *Meter) {
-			operation, latency := meter.StartOperation(), 8*time.Second
-			if freeAt = max(freeAt, now) + gopDuration/time.Duration(m.viewerCapacity); random.Float64() >= m.slowShare {
-				latency = freeAt - now + m.latency
-				m.longestLatency = max(m.longestLatency, latency)
-			}
-			runAfter(latency, func() { meter.EndOperation(operation, true) })
+			operation := meter.StartOperation()
+			runAfter(m.serveOperation(now, random), func() { meter.EndOperation(operation, true) })
 		}
-		var play func(meter *Meter)
+		var play, addViewer func(meter *Meter)
 		play = func(meter *Meter) {
+			if m.sessionDuration > 0 && random.Int64N(int64(m.sessionDuration)) < int64(gopDuration) {
+				m.playingCount--
+				addViewer(meter)
+				return
+			}
 			if startOperation(meter); random.IntN(15) == 0 {
 				startOperation(meter)
 			}
 			runAfter(gopDuration, func() { play(meter) })
 		}
-		for number := range m.viewerCount {
-			meter, arrivedAt := &meters[number%len(meters)], time.Duration(random.Int64N(int64(m.arrivalPeriod)))
+		startWait := func(meter *Meter, arrivedAt time.Duration) {
 			var arrive func()
-			isRefused := false
+			isRefused, isPlaying := false, false
+			runAfter(arrivedAt-now+3*time.Second, func() { m.countLateStart(isPlaying) })
 			arrive = func() {
 				state := meter.AdmitNewcomer(0)
 				if !isRefused && (state == Full || now-arrivedAt > time.Second) {
@@ -66,7 +114,7 @@ func (m *model) run(t *testing.T) *model {
 				}
 				switch {
 				case state == Free:
-					m.playingCount++
+					m.playingCount, isPlaying = m.playingCount+1, true
 					startOperation(meter)
 					startOperation(meter)
 					runAfter(time.Duration(random.Int64N(int64(gopDuration))), func() { play(meter) })
@@ -76,9 +124,14 @@ func (m *model) run(t *testing.T) *model {
 					runAfter(TickInterval, arrive)
 				}
 			}
-			runAfter(arrivedAt, arrive)
+			runAfter(arrivedAt-now, arrive)
 		}
-		runAfter(50*time.Second, func() { freeAt = max(freeAt, now) + m.pauseDuration })
+		addViewer = func(meter *Meter) { startWait(meter, now) }
+		for number := range m.viewerCount {
+			startWait(&meters[number%len(meters)], time.Duration(random.Int64N(int64(m.arrivalPeriod))))
+		}
+		m.moveViewers(random, runAfter, func(number int) { play(&meters[number%len(meters)]) })
+		runAfter(50*time.Second, func() { m.freeAt = max(m.freeAt, now) + m.pauseDuration })
 		for ; now < 2*time.Minute; now += stepDuration {
 			for _, event := range slices.Clone(events[now]) {
 				event()
@@ -132,6 +185,107 @@ func TestAPauseOfTheResourceLeavesNoLimit(t *testing.T) {
 	}
 }
 
+func TestRepeatedStallsLeaveNoLimit(t *testing.T) {
+	for _, test := range []model{
+		{viewerCapacity: 3000, gatewayCount: 3, viewerCount: 1500, stallDuration: 400 * time.Millisecond, stallSpeed: 0.01},
+		{viewerCapacity: 3000, gatewayCount: 3, viewerCount: 1500, stallDuration: time.Second, stallSpeed: 0.05},
+		{viewerCapacity: 3000, gatewayCount: 3, viewerCount: 1500, stallDuration: 2 * time.Second, stallSpeed: 0.2},
+		{viewerCapacity: 1000, gatewayCount: 3, viewerCount: 600, stallDuration: 2 * time.Second, stallSpeed: 0.2},
+		{viewerCapacity: 1000, gatewayCount: 3, viewerCount: 600, stallDuration: 3 * time.Second, stallSpeed: 0.35},
+		{viewerCapacity: 30_000, gatewayCount: 10, viewerCount: 10_000, stallDuration: 2 * time.Second, stallSpeed: 0.1},
+		{viewerCapacity: 9000, gatewayCount: 3, viewerCount: 3000, stallDuration: 3 * time.Second, stallSpeed: 1, stallShare: 0.35},
+	} {
+		test.latency, test.arrivalPeriod = 70*time.Millisecond, 110*time.Second
+		result := test.run(t)
+		require.InEpsilon(t, test.viewerCount, result.playingCount, 0.001)
+		require.Less(t, result.refusedCount, test.viewerCount/4)
+	}
+}
+
+// makeDelayedModel returns 10 gateways at a third of the capacity, each with the 55 calls a second that it has at the peak.
+func makeDelayedModel(arrivalPeriod time.Duration, getExtraLatency func(now time.Duration) time.Duration) *model {
+	return &model{
+		viewerCapacity: 6000, gatewayCount: 10, viewerCount: 2000, arrivalPeriod: arrivalPeriod,
+		latency: 120 * time.Millisecond, sessionDuration: 2 * time.Minute, getExtraLatency: getExtraLatency,
+	}
+}
+
+func TestShortDelaysDuringArrivalsLeaveNoLimit(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
+		result := makeDelayedModel(100*time.Second, func(now time.Duration) time.Duration {
+			if now > 60*time.Second && now < 72*time.Second && (now-60*time.Second)%(8*time.Second) < 2500*time.Millisecond {
+				return delay
+			}
+			return 0
+		}).run(t)
+		assert.Less(t, result.lateCount, 20)
+	}
+}
+
+func TestAHigherStableLatencyLeavesNoLimit(t *testing.T) {
+	for _, test := range []struct{ delay, riseTime, swing time.Duration }{
+		{300 * time.Millisecond, 1, 0},
+		{450 * time.Millisecond, 1, 0},
+		{450 * time.Millisecond, 1, 200 * time.Millisecond},
+		{450 * time.Millisecond, 5 * time.Second, 0},
+		{450 * time.Millisecond, 20 * time.Second, 100 * time.Millisecond},
+	} {
+		swings := rand.New(rand.NewPCG(2, 2)).Perm(121)
+		result := makeDelayedModel(30*time.Second, func(now time.Duration) time.Duration {
+			share := min(max(float64(now-55300*time.Millisecond)/float64(test.riseTime), 0), 1)
+			return time.Duration(share * float64(test.delay+test.swing*time.Duration(swings[now/time.Second]-60)/60))
+		}).run(t)
+		assert.Less(t, result.lateCount, 20, "%+v", test)
+	}
+}
+
+// The model has the viewers and the latencies of 100 workers at the loss of a zone, at a third of the capacity.
+func TestAStallAndASurgeOfMovedViewersLeaveNoLongLimit(t *testing.T) {
+	swings := rand.New(rand.NewPCG(1, 1)).Perm(121)
+	result := (&model{
+		viewerCapacity: 20_000, gatewayCount: 10, viewerCount: 4200, movedCount: 2100, arrivalPeriod: 30 * time.Second,
+		latency: 100 * time.Millisecond, sessionDuration: 3 * time.Minute,
+		getExtraLatency: func(now time.Duration) time.Duration {
+			swing := time.Duration(swings[now/time.Second]) * time.Millisecond
+			if now < time.Minute {
+				return 60*time.Millisecond + swing
+			} else if now < 63*time.Second {
+				return 600 * time.Millisecond
+			}
+			return 100*time.Millisecond + 3*swing/2
+		},
+	}).run(t)
+	require.Less(t, result.lateCount, 200, "35 viewers arrive each second")
+}
+
+func TestALatencyThatStopsGrowingEndsItsLimit(t *testing.T) {
+	result := makeDelayedModel(30*time.Second, func(now time.Duration) time.Duration {
+		return min(max(now-55*time.Second, 0)/5, 750*time.Millisecond)
+	}).run(t)
+	require.Less(t, result.lateCount, 200, "17 viewers arrive each second")
+}
+
+func TestAnOverloadWithDeparturesBuildsNoQueue(t *testing.T) {
+	for _, gatewayCount := range []int{1, 10} {
+		for _, arrivalPeriod := range []time.Duration{5 * time.Second, 40 * time.Second, 150 * time.Second} {
+			result := (&model{
+				viewerCapacity: 2000, gatewayCount: gatewayCount, viewerCount: 4000, arrivalPeriod: arrivalPeriod,
+				latency: 50 * time.Millisecond, sessionDuration: 5 * time.Minute,
+			}).run(t)
+			assert.Less(t, result.longestLatency, 2*time.Second)
+			assert.Greater(t, result.playingCount, 1400)
+		}
+	}
+}
+
+func TestALossOfCapacityToBelowTheLoadBuildsNoLongQueue(t *testing.T) {
+	result := (&model{
+		viewerCapacity: 2500, gatewayCount: 10, viewerCount: 1600, arrivalPeriod: 30 * time.Second, latency: 50 * time.Millisecond,
+		sessionDuration: 10 * time.Minute, stallDuration: 8 * time.Second, stallSpeed: 0.65,
+	}).run(t)
+	require.Less(t, result.longestLatency, 3*time.Second)
+}
+
 // runOperations starts rate operations per second for period. Each ends after getLatency of the time since the call.
 func runOperations(meter *Meter, rate int, period time.Duration, getLatency func(elapsed time.Duration) time.Duration) {
 	for startTime := time.Now(); time.Since(startTime) < period; time.Sleep(time.Second / time.Duration(rate)) {
@@ -158,13 +312,33 @@ func TestOnlyARepeatedSaturationLeavesALongLimit(t *testing.T) {
 		var meter Meter
 		runOperations(&meter, 100, 15*time.Second, getIdleLatency)
 		for _, expected := range []State{Free, Full} {
+			// The resource ends 100 operations a second while its queue grows and drains.
+			runOperations(&meter, 150, 2*time.Second, func(elapsed time.Duration) time.Duration { return 50*time.Millisecond + elapsed/2 })
+			runOperations(&meter, 75, 4*time.Second, func(elapsed time.Duration) time.Duration { return time.Second - elapsed/4 })
+			runOperations(&meter, 95, 10*time.Second, getIdleLatency)
+			require.Equal(t, expected, meter.GetState(0))
+		}
+		runOperations(&meter, 95, 10*time.Second, getIdleLatency)
+		require.Equal(t, Full, meter.GetState(0))
+	})
+}
+
+func TestOnlyALinkCountsTheSamplesBeforeThePeakOfItsQueue(t *testing.T) {
+	capacities := map[bool]float64{}
+	for _, isLink := range []bool{true, false} {
+		synctest.Test(t, func(*testing.T) {
+			meter := Meter{IsLink: isLink}
+			runOperations(&meter, 100, 15*time.Second, getIdleLatency)
+			// 75 operations a second end while the queue grows, and 150 while it drains.
 			runOperations(&meter, 100, 6*time.Second, func(elapsed time.Duration) time.Duration {
 				return 50*time.Millisecond + min(elapsed, 6*time.Second-elapsed)/3
 			})
-			runOperations(&meter, 100, 10*time.Second, getIdleLatency)
-			require.Equal(t, expected, meter.GetState(0))
-		}
-	})
+			runOperations(&meter, 100, time.Second, getIdleLatency)
+			capacities[isLink] = meter.capacity.Mean
+		})
+	}
+	require.InDelta(t, 100, capacities[true], 8)
+	require.Greater(t, capacities[false], 110.0)
 }
 
 func TestAWaitForTheGatewayLimitsTheLoad(t *testing.T) {

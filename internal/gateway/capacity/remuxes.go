@@ -12,6 +12,8 @@ const limitingRemuxLoad = 0.8
 // Remuxes measures the calls to workers, whose latency includes the source and the store.
 type Remuxes struct {
 	Meter
+	// Ingress precedes the operations of Meter.
+	Ingress Ingress
 	commits Meter
 }
 

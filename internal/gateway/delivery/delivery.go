@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/worker/workerclient"
 )
@@ -24,6 +25,9 @@ import (
 const (
 	// maxPrefetchCount bounds the copied segments that a gateway fetches at once without a request for them.
 	maxPrefetchCount = 4096
+	// On a full link, a remux yields to later ones for a quarter of its lead: see journal/transfer-window.md.
+	// maxRemuxSlack bounds that time, because a viewer without a buffer can join the remux.
+	maxRemuxSlack = 4 * time.Second
 )
 
 // Workers builds the segments of copied tracks, as workerclient.Pool does.
@@ -58,22 +62,25 @@ func NewOriginals(config Config) *Originals {
 	return &Originals{config: config, prefetchPermits: semaphore.NewWeighted(maxPrefetchCount)}
 }
 
-// FetchSegment returns the segment at key of title, whose ID is titleID. If that needs an encode, it prefetches the next ones.
+// FetchSegment returns the segment at key of title, whose ID is titleID, for a viewer who needs it after lead.
+// If that needs an encode, it prefetches the next ones.
 func (o *Originals) FetchSegment(
-	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, manifest *segment.Manifest,
+	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, manifest *segment.Manifest, lead time.Duration,
 ) (*storeview.Object, error) {
-	return o.fetchOrReplace(ctx, title, titleID, storeview.CopyRequest{Key: key}, manifest, 0)
+	return o.fetchOrReplace(ctx, title, titleID, storeview.CopyRequest{Key: key}, manifest, lead)
 }
 
-// newRemux returns the function that builds the segment at key, which starts at position, or its pair.
-func (o *Originals) newRemux(titleID string, key segment.Key, position time.Duration) storeview.RemuxFunc {
+// newRemux returns the function that builds the segment at key, which starts at position, or its pair, within lead.
+func (o *Originals) newRemux(titleID string, key segment.Key, position, lead time.Duration) storeview.RemuxFunc {
+	deadline := time.Now().Add(min(lead/4, maxRemuxSlack))
 	return func(ctx context.Context, track segment.Track, storedDigests [][]byte) (_ []storeclient.Object, _ bool, err error) {
 		shouldPublish := len(storedDigests) == 0
 		defer func(startedAt time.Time) {
 			if wait := time.Since(startedAt); shouldPublish && (err == nil || wait > demand.MustDeadline) {
-				o.config.Monitor.RemuxWaits.AddWait(wait)
+				o.config.Monitor.Recent.AddRemuxWait(wait)
 			}
 		}(time.Now())
+		stage.GetTrace(ctx).EnterStage(stage.RemuxDispatch)
 		requireVersion := o.config.Titles.RequireRebuildableVersion
 		if shouldPublish {
 			requireVersion = o.config.Titles.RequireCurrentVersion
@@ -82,10 +89,17 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position time.Dura
 		if err != nil {
 			return nil, false, err
 		}
+		ingress := &o.config.Meter.Ingress
+		permit, err := ingress.AcquirePermit(ctx, deadline)
+		if err != nil {
+			return nil, false, err
+		}
+		ctx = workerclient.WithOverdueHook(ctx, capacity.TargetTransferTime, func() { ingress.MarkOverdue(permit) })
 		operation, calledAt := o.config.Meter.StartOperation(), time.Now()
 		result, err := o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
 			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(track), Index: key.Index, StoredDigests: storedDigests,
 		}, position)
+		ingress.ReleasePermit(permit, result.TransferTime)
 		// A call that the source or the store has refused stays open, like one that waits for them.
 		if code := problem.GetCode(err); err == nil || ctx.Err() != nil || code != problem.Busy && code != problem.SourceUnavailable {
 			o.config.Meter.EndOperation(operation, err == nil)
@@ -99,11 +113,12 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position time.Dura
 
 // PrefetchSegments makes the segments of a copied track in the must intervals ready. A remux
 // is so fast that the other tiers would only cost reads of the source that nobody watches.
+// A full link serves only requests, because those end when their viewer seeks or leaves.
 func (o *Originals) PrefetchSegments(
 	title segment.TitleRef, track segment.Track, manifest *segment.Manifest, intervals []viewer.Interval,
 ) {
 	for _, interval := range intervals {
-		if interval.Tier == demand.Must {
+		if interval.Tier == demand.Must && !o.config.Meter.Ingress.HasWaiters() {
 			o.prefetchInterval(title, track, manifest, interval, interval.Start)
 		}
 	}

@@ -29,7 +29,8 @@ func (o *Originals) fetchOrReplace(
 	manifest *segment.Manifest, lead time.Duration,
 ) (*storeview.Object, error) {
 	key, timeline := request.Key, manifest.GetTimeline(manifest.FindTrack(request.Key.Track))
-	request.StoredTrack, request.Remux = manifest.FindStoredTrack(key.Track), o.newRemux(titleID, key, timeline.GetStart(key.Index))
+	request.StoredTrack = manifest.FindStoredTrack(key.Track)
+	request.Remux = o.newRemux(titleID, key, timeline.GetStart(key.Index), lead)
 	object, err := readiness.FetchCopied(ctx, request)
 	if !errors.Is(err, media.ErrNeedsEncode) {
 		return object, err
@@ -37,6 +38,9 @@ func (o *Originals) fetchOrReplace(
 	title, err := o.config.Titles.RequireCurrentVersion(ctx, titleID, key.Title.Version)
 	if err != nil {
 		return nil, err
+	}
+	if !request.IsPrefetch {
+		lead = 0 // An encode can take longer than a player's buffer lasts.
 	}
 	withdraw := func() {}
 	err = readiness.WaitUntilReady(ctx, key, func() {

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
@@ -36,6 +39,7 @@ func AssessStatus(status *client.Status) {
 		faults.addFault(client.HealthFailing, "%s", text)
 	}
 	faults.addStoreFaults(&status.Store)
+	faults.addDiskFaults(&status.Store)
 	// Workers keep their publishes, and take no claims, while full store nodes may still free space in a cold tier.
 	isStoreFull := isOutOfSpace(status.Store.Members)
 	isWaitingForSpace := func(node client.Node) bool { return isStoreFull && node.Detail == client.DetailCannotPublish }
@@ -45,8 +49,8 @@ func AssessStatus(status *client.Status) {
 		faults.addLoadFaults(status)
 	}
 	if status.OverdueCount > 0 {
-		faults.addFault(client.HealthOverloaded,
-			"%d must segments are still missing after %s", status.OverdueCount, demand.MustDeadline)
+		faults.addFault(client.HealthOverloaded, "%s still missing after %s",
+			english.Plural(int(status.OverdueCount), "must segment is", "must segments are"), demand.MustDeadline)
 	}
 	for _, node := range status.Nodes {
 		if !node.IsHealthy && node.Role != "store" && !isWaitingForSpace(node) {
@@ -71,14 +75,6 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 	for _, advice := range store.Advice {
 		l.addFault(client.HealthDegraded, "%s", advice)
 	}
-	fullHealth := client.HealthFailing
-	if hasSpaceForPublishes(store.Members) || hasWritableColdTier(store) {
-		fullHealth = client.HealthDegraded
-	}
-	advice := "purge titles or add store nodes"
-	if store.ColdTier != nil && !store.ColdTier.IsWritable {
-		advice = "make the cold tier writable, or add store nodes" // A purge waits for the tier too.
-	}
 	for _, member := range store.Members {
 		name := fmt.Sprintf("store node %d", member.ID)
 		isNamed := slices.ContainsFunc(*l, func(fault client.Fault) bool { return strings.HasPrefix(fault.Detail, name+" ") })
@@ -86,12 +82,40 @@ func (l *faultList) addStoreFaults(store *client.StoreStatus) {
 		if member.State != "healthy" && member.State != "lost" && !isNamed {
 			l.addFault(client.HealthDegraded, "%s is %s", name, member.State)
 		}
+	}
+}
+
+// addDiskFaults marks the members whose disks are full, and replaces the faults about that with one.
+func (l *faultList) addDiskFaults(store *client.StoreStatus) {
+	health := client.HealthDegraded
+	var details []string
+	for offset := range store.Members {
+		member := &store.Members[offset]
 		if ratio := float64(member.DiskUsedBytes) / float64(member.DiskTotalBytes); ratio >= fullRatio {
-			l.addFault(fullHealth, "%s is full: %s", name, advice)
+			member.DiskState, details = client.DiskFull, append(details, fmt.Sprintf("store node %d is full", member.ID))
+			if !hasSpaceForPublishes(store.Members) && !hasWritableColdTier(store) {
+				health = client.HealthFailing
+			}
 		} else if ratio >= nearlyFullRatio {
-			l.addFault(client.HealthDegraded, "%s is %.0f%% full: %s", name, 100*ratio, advice)
+			member.DiskState = client.DiskNearlyFull
+			details = append(details, fmt.Sprintf("store node %d is %.0f%% full", member.ID, 100*ratio))
 		}
 	}
+	if len(details) == 0 {
+		return
+	}
+	advice := "purge titles or add store nodes"
+	if store.ColdTier != nil && !store.ColdTier.IsWritable {
+		advice = "make the cold tier writable, or add store nodes" // A purge waits for the tier too.
+	}
+	*l = slices.DeleteFunc(*l, func(fault client.Fault) bool {
+		isReplaced := strings.Contains(fault.Detail, model.ErrFull.Error())
+		if isReplaced && fault.Health == client.HealthFailing {
+			health = fault.Health
+		}
+		return isReplaced
+	})
+	l.addFault(health, "%s: %s", strings.Join(details, ", "), advice)
 }
 
 // isOutOfSpace reports whether a publish may have to wait for a full member. That needs most members to be nearly full.
@@ -132,8 +156,8 @@ func (l *faultList) addLoadFaults(status *client.Status) {
 	}
 	// A wait that ends within moments makes no tier busy.
 	if status.WaitingSessionCount > 0 && slices.Contains(status.BusyTiers, client.TierSoon) {
-		l.addFault(client.HealthOverloaded, "%d sessions wait for admission: %s", status.WaitingSessionCount,
-			adviseOnLimit(status.AdmissionLimit))
+		l.addFault(client.HealthOverloaded, "%s for admission: %s",
+			english.Plural(int(status.WaitingSessionCount), "session waits", "sessions wait"), adviseOnLimit(status.AdmissionLimit))
 	}
 }
 

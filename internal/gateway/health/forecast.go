@@ -25,8 +25,9 @@ type DiskForecast struct {
 }
 
 type diskHistory struct {
-	previous client.StoreMember
-	latest   diskSample
+	startedAt time.Time
+	previous  client.StoreMember
+	latest    diskSample
 	// samples holds recent values of latest, oldest first.
 	samples []diskSample
 }
@@ -76,6 +77,18 @@ func (f *DiskForecast) AddSamples(now time.Time, store client.StoreStatus) (seco
 	return secondsUntilFull
 }
 
+// HasShortHistory reports whether a member has been sampled for less than forecastPeriod, as after the gateway's start.
+func (f *DiskForecast) HasShortHistory(now time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, history := range f.historiesByID {
+		if now.Sub(history.startedAt) < forecastPeriod {
+			return true
+		}
+	}
+	return false
+}
+
 // addSample keeps the history of an unreachable member, so that its restart does not shorten the period.
 func (f *DiskForecast) addSample(now time.Time, member client.StoreMember, newSegmentRatio float64) diskRates {
 	history := f.historiesByID[member.ID]
@@ -86,7 +99,7 @@ func (f *DiskForecast) addSample(now time.Time, member client.StoreMember, newSe
 		}
 		return diskRates{}
 	case history == nil:
-		history = &diskHistory{}
+		history = &diskHistory{startedAt: now}
 		f.historiesByID[member.ID] = history
 	case now.Sub(f.segmentCountChangedAt) <= reportLag:
 		history.addGrowth(member, newSegmentRatio)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/store/model"
 )
 
 func listMembers(usedBytes ...int64) (members []client.StoreMember) {
@@ -109,13 +110,13 @@ func TestForecastIgnoresRepairs(t *testing.T) {
 
 func TestWaitsExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var recent RecentWaits
-		recent.AddWait(2 * time.Second)
+		var recent RecentFigures
+		recent.AddRemuxWait(2 * time.Second)
 		time.Sleep(20 * time.Second)
-		recent.AddWait(time.Second)
-		require.Equal(t, 2*time.Second, recent.MergeWaits().Max)
+		recent.AddRemuxWait(time.Second)
+		require.Equal(t, 2*time.Second, recent.MergeFigures().RemuxWaits.Max)
 		time.Sleep(20 * time.Second)
-		require.Equal(t, time.Second, recent.MergeWaits().Max)
+		require.Equal(t, time.Second, recent.MergeFigures().RemuxWaits.Max)
 	})
 }
 
@@ -136,4 +137,26 @@ func TestStoreMessagesUseLabels(t *testing.T) {
 	AssessStatus(&status)
 	require.Equal(t, "last waits for first, last", status.Faults[0].Detail)
 	require.Equal(t, "scheduler-0: waiting for first, last", status.Faults[len(status.Faults)-1].Detail)
+}
+
+func TestFullDisksAreMarkedAndAdvisedOnOnce(t *testing.T) {
+	status := client.Status{
+		Faults: []client.Fault{{Health: client.HealthFailing, Detail: "encodes fail with store_full: " + model.ErrFull.Error()}},
+		Store:  client.StoreStatus{Members: listMembers(970, 970, 910, 500), Advice: []string{model.ErrFull.Error()}},
+	}
+	AssessStatus(&status)
+	require.Equal(t, []client.Fault{
+		{Health: client.HealthFailing, Detail: "store is full, store is full, store is 91% full: purge titles or add store nodes"},
+	}, status.Faults)
+	for offset, expected := range []string{client.DiskFull, client.DiskFull, client.DiskNearlyFull, ""} {
+		require.Equal(t, expected, status.Store.Members[offset].DiskState)
+	}
+}
+
+func TestAbsenceOfGrowthIsKnownOnlyAfterAWholePeriod(t *testing.T) {
+	var forecast DiskForecast
+	start := time.Now()
+	forecast.AddSamples(start, describeStore(1, 500))
+	require.True(t, forecast.HasShortHistory(start.Add(time.Minute)))
+	require.False(t, forecast.HasShortHistory(start.Add(forecastPeriod)))
 }

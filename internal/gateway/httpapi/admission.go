@@ -5,6 +5,7 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/capacity"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 )
 
 // sessionlessRetryDelay is the pause of a request outside any session, while remuxes have no capacity for it.
@@ -13,13 +14,16 @@ const sessionlessRetryDelay = 250 * time.Millisecond
 // admitToOriginal returns zero if the call may fetch copied segments from key on, and otherwise the time after which
 // it should ask again. A request outside any session yields to the sessions that wait.
 func (s *server) admitToOriginal(c *call, manifest *segment.Manifest, key segment.Key) (retryDelay time.Duration) {
+	defer c.trace.EnterStage(c.trace.EnterStage(stage.Admission))
 	remuxLoad := s.Schedulers.GetBackpressure(key.Title.TitleHash).RemuxLoad
 	isFree := s.Sessions.Remuxes.GetState(remuxLoad) == capacity.Free && (c.session.Name != "" || !s.Sessions.HasRemuxWaiters())
 	switch {
 	case !isFree && s.isStoredAhead(c, manifest, key):
 		return 0
+	case c.session.Name != "" && c.isAuthorization():
+		return s.Sessions.AdmitToOriginal(c.session, remuxLoad, time.Time{})
 	case c.session.Name != "":
-		return s.Sessions.AdmitToOriginal(c.session, remuxLoad, !c.isAuthorization())
+		return s.Sessions.AdmitToOriginal(c.session, remuxLoad, c.startedAt)
 	case isFree:
 		return 0
 	default:
@@ -48,6 +52,7 @@ func (s *server) requireRemuxAdmission(c *call, key segment.Key) error {
 	if err != nil {
 		return err
 	}
+	defer c.trace.EnterStage(c.trace.EnterStage(stage.Admission))
 	return s.waitForAdmission(c, func() time.Duration { return s.admitToOriginal(c, manifest.Manifest, key) })
 }
 

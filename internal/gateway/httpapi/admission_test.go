@@ -51,6 +51,7 @@ func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/50.m4s?session=minted_playing")).Code)
 		require.EqualValues(h, 2, h.workers.remuxCount.Load())
 		require.Equal(h, client.LimitWorkers, h.Sessions.FindRemuxLimit())
+		synctest.Wait() // The held request retries at the instant at which the remux ends.
 		require.EqualValues(h, 1, h.Sessions.CountHeldRequests())
 
 		h.setRemuxLoad(0)
@@ -58,6 +59,19 @@ func TestNewcomersToAnOriginalWaitWhilePlayingViewersContinue(t *testing.T) {
 		require.Equal(h, http.StatusOK, waitForStockResponse().Code)
 		h.setRemuxLoad(1)
 		require.Equal(h, http.StatusOK, h.sendGet(formatFilmURL("original/30.m4s?session=s")).Code, "an admission lasts")
+	})
+}
+
+func TestADeferredNewcomerMovesOnlyIfPeersHaveCapacity(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		h.setRemuxLoad(1)
+		for _, peersHaveCapacity := range []bool{false, true} {
+			h.Sessions.PeersHaveCapacity.Store(peersHaveCapacity)
+			result := decodeResponse[client.DemandResult](h, h.putDemand(originalStatement))
+			require.Positive(h, result.Waiting.GetRetryDelay())
+			require.Equal(h, peersHaveCapacity, result.PrefersOtherGateway)
+		}
 	})
 }
 

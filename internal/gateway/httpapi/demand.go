@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
+	"github.com/dimora/playhead/internal/stage"
 )
 
 const (
@@ -36,8 +37,14 @@ func (s *server) putDemand(c *call) error {
 	if err := cmp.Or(err, c.selectTitle(document.Title), c.selectSession(c.request.PathValue("session_id"))); err != nil {
 		return err
 	}
+	c.trace.EnterStage(stage.Admission)
 	if retryDelay, isStarted := s.Sessions.StartSession(c.session); !isStarted {
-		return c.deferStatement(retryDelay)
+		return s.deferStatement(c, retryDelay)
+	}
+	if c.trace.EnterStage(stage.Title); document.Experience != nil {
+		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
+			s.statedExperience.AddExperience(v.ObserveReport(now, document.Experience))
+		})
 	}
 	title, manifest, err := s.resolvePlayableVersion(c)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
@@ -54,7 +61,7 @@ func (s *server) putDemand(c *call) error {
 		return err
 	}
 	if retryDelay := s.admitStatement(c, title, manifest.Manifest, tracks, statement.Position); retryDelay > 0 {
-		return c.deferStatement(retryDelay)
+		return s.deferStatement(c, retryDelay)
 	}
 	if video := manifest.FindTrack(tracks[0]); tracks[0].IsAligned() {
 		index := manifest.GetTimeline(video).FindIndex(statement.Position)
@@ -69,7 +76,7 @@ func (s *server) putDemand(c *call) error {
 	}
 	result := client.DemandResult{TTLSeconds: viewer.TTL.Seconds(), Version: s.formatVersion(title.Version)}
 	s.applyStatement(c, statement, manifest.Manifest, tracks, &result)
-	if result.Waiting.GetRetryDelay() > 0 {
+	if c.retryDelay = result.Waiting.GetRetryDelay(); c.retryDelay > 0 {
 		closeAfterResponse(c.writer, c.request)
 	}
 	// A client that warms a title exits on this value, whereas a player fetches the segments.
@@ -90,11 +97,14 @@ func (s *server) applyStatement(
 	var intervals []viewer.Interval
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		intervals, result.IsStale = v.StateDemand(now, statement)
+		c.hasPlayed = v.HasPlayed()
 	})
+	result.PrefersOtherGateway = s.Sessions.ShouldMove(c.hasPlayed)
 	readyEnd := manifest.Duration
 	for _, name := range tracks {
 		track := manifest.FindTrack(name)
-		if readyEnd = min(readyEnd, s.findReadyEnd(title, manifest, track, statement.Position)); name.IsCopied() {
+		readyEnd = min(readyEnd, s.findReadyEnd(title, manifest, track, statement.Position))
+		if name.IsCopied() && !result.PrefersOtherGateway {
 			s.originals.PrefetchSegments(title, name, manifest, intervals)
 		}
 	}
@@ -146,6 +156,23 @@ func validateDemand(document *client.Demand) error {
 		return problem.Errorf(codeInvalidDemand, "rate is %g, expected 0 to %d", document.Rate, maxStatedRate)
 	case len(document.Windows) > maxWindowCount:
 		return problem.Errorf(codeInvalidDemand, "windows has %d elements, expected at most %d", len(document.Windows), maxWindowCount)
+	case document.Experience != nil:
+		return validateExperience(document.Experience)
+	}
+	return nil
+}
+
+func validateExperience(report *client.Experience) error {
+	figures := append([]float64{report.StartupSeconds, float64(report.StallCount), report.StallSeconds, report.PlaySeconds},
+		report.SeekSeconds...)
+	switch {
+	case report.Number == 0:
+		return problem.Errorf(codeInvalidDemand, "experience.number is missing or 0, expected at least 1")
+	case len(report.SeekSeconds) > client.MaxReportedSeekCount:
+		return problem.Errorf(codeInvalidDemand,
+			"experience.seeks_s has %d elements, expected at most %d", len(report.SeekSeconds), client.MaxReportedSeekCount)
+	case slices.Min(figures) < 0:
+		return problem.Errorf(codeInvalidDemand, "experience has the value %g, expected at least 0", slices.Min(figures))
 	}
 	return nil
 }

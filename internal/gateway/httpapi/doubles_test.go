@@ -28,6 +28,8 @@ type fakeStore struct {
 	listingDelay time.Duration
 	listingCount int
 	listingErr   error
+	// readErrors maps a segment.Key to the error of its reads.
+	readErrors sync.Map
 	// inUse holds the last argument of SetInUse for each version.
 	inUse sync.Map
 }
@@ -75,6 +77,9 @@ func (s *fakeStore) purgeVersion(title segment.TitleVersion) {
 }
 
 func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
+	if err, hasError := s.readErrors.Load(key); hasError {
+		return storeclient.Object{}, err.(error)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	object, isReady := s.objects[key]

@@ -11,6 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 )
 
 var errRequestTimeout = errors.New("the request could not be served")
@@ -27,7 +28,7 @@ var ErrNoSource = problem.Errorf(problem.Busy, "this gateway cannot read the sou
 // getContext starts the timer of the request timeout on first use: a cached segment needs none.
 func (c *call) getContext() context.Context {
 	if c.ctx == nil {
-		ctx, cancel := context.WithCancelCause(storeview.WithFlow(c.request.Context(), c.selectFlow()))
+		ctx, cancel := context.WithCancelCause(storeview.WithFlow(stage.WithTrace(c.request.Context(), &c.trace), c.selectFlow()))
 		c.timer = time.AfterFunc(c.getTimeout()-time.Since(c.startedAt), func() {
 			cancel(problem.Errorf(problem.Busy, "%w within %s", errRequestTimeout, time.Since(c.startedAt).Round(100*time.Millisecond)))
 		})
@@ -70,7 +71,7 @@ func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer
 
 // holdRequest makes the call demand for key and the extraCount segments after it, instead of what it waited for before.
 func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extraCount uint32) (err error) {
-	if c.releaseDemand != nil {
+	if c.demandedKey = key; c.releaseDemand != nil {
 		c.releaseDemand(sessions.Answered)
 	}
 	if c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount); err != nil {

@@ -34,6 +34,7 @@ func (h *harness) measureTimeToRefusal(url string) time.Duration {
 }
 
 func TestOnlyStockPlayersAreHeldLonger(t *testing.T) {
+	t.Parallel()
 	runTest(t, func(h *harness) {
 		url := formatTrackURL(film, "7.m4s"+h.mintSessionQuery())
 		time.Sleep(time.Hour)

@@ -2,12 +2,14 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -68,8 +70,11 @@ func (s *server) waitForIndex(c *call, title segment.TitleRef) error {
 	return s.explainWorkerFailure(c, title.Version, err)
 }
 
-// isIndexed reports whether a pass has read the whole source of title.
-func (s *server) isIndexed(c *call, title segment.TitleRef) bool {
+// isIndexed reports whether a pass has read the whole source of title. It fails if the store cannot tell now.
+func (s *server) isIndexed(c *call, title segment.TitleRef) (bool, error) {
 	record, err := s.Preparer.ReadIndexRecord(c.getContext(), title)
-	return err == nil && record.Damage == ""
+	if problem.GetCode(err) == problem.Busy && !errors.Is(err, model.ErrDestroyed) {
+		return false, err
+	}
+	return err == nil && record.Damage == "", nil
 }

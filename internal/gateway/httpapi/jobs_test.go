@@ -20,6 +20,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 const jobID = "00000000000000ab"
@@ -28,11 +29,16 @@ func formatJob(members string) string {
 	return fmt.Sprintf(`{"id": %q, "titles": [%q], %s}`, jobID, filmID, members)
 }
 
-func (s *fakeStore) Publish(ctx context.Context, key segment.Key, data []byte, _ bool) (model.Entry, bool, error) {
+// writeOnceStore keeps the first object of each key.
+type writeOnceStore struct{ *fakeStore }
+
+func (s writeOnceStore) PublishContent(
+	ctx context.Context, key segment.Key, content storeclient.Content,
+) (model.Entry, bool, error) {
 	if stored, err := s.Get(ctx, key); err == nil {
 		return model.Entry{Digest: stored.Digest}, false, nil
 	}
-	s.publishObject(key, data, false)
+	s.publishObject(key, content.Data, false)
 	return model.Entry{}, true, nil
 }
 
@@ -56,7 +62,7 @@ func (h *harness) addJobs() {
 		IsSourceReadable: h.Monitor.IsSourceReadable,
 	})
 	h.Jobs = jobs.NewManager(jobs.Config{
-		Store: h.store, Source: flatSource{}, Logger: h.Logger, ProcessTitle: h.Preparer.ProcessTitle,
+		Store: writeOnceStore{h.store}, Source: flatSource{}, Logger: h.Logger, ProcessTitle: h.Preparer.ProcessTitle,
 		GetCapacity: func(context.Context) jobs.Capacity { return jobs.Capacity{} }, IsIsolated: func() bool { return false },
 	})
 }
@@ -103,6 +109,19 @@ func TestIndexJobReportsTheRecordOfAPassInIdleSlots(t *testing.T) {
 		require.Equal(h, client.JobResult{
 			TitleSummary: client.TitleSummary{ID: filmID, Name: filmName}, Status: client.ResultOK, HasOriginal: true, IsSlow: true,
 		}, h.requireResult(client.ResultOK, ""))
+		require.True(h, h.isIndexed())
+	})
+}
+
+func TestIndexedTitleIsNotDescribedAsUnindexedWhileItsRecordIsUnavailable(t *testing.T) {
+	runTest(t, func(h *harness) {
+		key := film.Key(segment.TrackIndexRecord, 0)
+		h.publishIndexRecord(film, 0, segment.IndexRecord{})
+		h.store.readErrors.Store(key, storeclient.ErrUnavailable)
+		h.requireProblem(h.sendGet(filmURL), http.StatusServiceUnavailable, problem.Busy)
+		h.store.readErrors.Store(key, model.ErrDestroyed)
+		require.False(h, h.isIndexed())
+		h.store.readErrors.Clear()
 		require.True(h, h.isIndexed())
 	})
 }

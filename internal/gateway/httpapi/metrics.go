@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/health"
+	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/problem"
 )
 
@@ -24,6 +26,9 @@ type counters struct {
 
 func (s *server) registerMetrics() {
 	factory := promauto.With(s.Metrics)
+	s.Metrics.MustRegister(s.View.Stages)
+	s.statedExperience = health.NewExperienceMetrics(s.Metrics, "demand", &s.Monitor.Recent)
+	s.hintedExperience = health.NewExperienceMetrics(s.Metrics, "cmcd", &s.Monitor.Recent)
 	addCounter := func(name, help string, labels prometheus.Labels, load func() int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels},
 			func() float64 { return float64(load()) })
@@ -41,7 +46,10 @@ func (s *server) registerMetrics() {
 	addCounter("peer_read_failures_total", "Reads that no other gateway served.", nil, s.View.Counters.PeerFailures.Load)
 	addGauge("cache_peers", "Other gateways whose caches are in use.", s.View.CountPeers)
 	addCounter("demand_statements_total", "Valid demand statements.", nil, s.counters.demandStatements.Load)
-	addCounter("deferred_starts_total", "Attempts to start a session on a saturated gateway.", nil, s.Sessions.CountDeferredStarts)
+	for _, limit := range sessions.StartLimits {
+		addCounter("deferred_starts_total", "Attempts to start a session that a limit has deferred.",
+			prometheus.Labels{"limit": limit}, func() int64 { return s.Sessions.CountDeferredStarts(limit) })
+	}
 	for tier := range demand.Tier(demand.TierCount) {
 		addCounter("busy_windows_total", "Demand windows answered as busy.",
 			prometheus.Labels{"tier": tier.String()}, s.counters.busyWindows[tier].Load)

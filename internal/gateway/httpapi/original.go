@@ -10,12 +10,13 @@ import (
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
+	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/segment"
 )
 
 // fetchCopiedSegment returns a segment of a copied track. It involves no scheduler.
 func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment.Key) (*storeview.Object, error) {
-	manifest, _, err := s.findSegment(c, key)
+	manifest, track, err := s.findSegment(c, key)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +32,10 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if canMove && (!c.heldAt.IsZero() || title.HasDigestRecords()) {
 		c.cancelAfter(s.GetWorkerLinkContext(), ErrNoWorker)
 	}
-	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.Manifest)
+	var lead time.Duration
+	start, hint := manifest.GetTimeline(track).GetStart(key.Index), readHint(c)
+	s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { lead = v.EstimateCopiedLead(now, key, start, hint) })
+	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.Manifest, lead)
 }
 
 // describeOriginal returns nil for a title without an original.

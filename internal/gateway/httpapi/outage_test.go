@@ -180,6 +180,7 @@ func (h *harness) exhaustDeletionMarkers() (other *harness) {
 }
 
 func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
+	t.Parallel()
 	runTest(t, func(h *harness) {
 		h.exhaustDeletionMarkers()
 		require.Contains(h, h.store.objects, film.Key(segment.TrackDeletions, 63))
@@ -195,6 +196,7 @@ func TestDeletionIsRecordedAfterGatewaysHaveDisagreed(t *testing.T) {
 }
 
 func TestDeletionIsRecordedAfterTheDisagreeingGatewayHasStopped(t *testing.T) {
+	t.Parallel()
 	runTest(t, func(h *harness) {
 		h = h.exhaustDeletionMarkers()
 		time.Sleep(time.Minute)
@@ -224,6 +226,7 @@ func TestVersionWithExhaustedMarkersNeedsTheSource(t *testing.T) {
 }
 
 func TestDeletionIsRecordedAgainWithExponentialBackoff(t *testing.T) {
+	t.Parallel()
 	runTest(t, func(h *harness) {
 		h = h.exhaustDeletionMarkers()
 		for _, expected := range []struct {
@@ -343,6 +346,7 @@ func (c sidecarCatalog) GetSidecarRevision(ctx context.Context, _ string) (strin
 }
 
 func TestSourceOutageKeepsTheSubtitlesThatAnyGatewaySawLast(t *testing.T) {
+	t.Parallel()
 	runTest(t, func(h *harness) {
 		versions := map[string]segment.TitleRef{"": segment.NewTitleRef(filmID, "second", profile, 0)}
 		h = h.playRevision("second")

@@ -107,7 +107,8 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 		}
 	}
 	header.Set("Content-Type", "application/problem+json")
-	if status >= http.StatusInternalServerError && code != problem.Busy || errors.Is(err, ErrNoWorker) {
+	// The status has the store's own account of a lack of space.
+	if status >= http.StatusInternalServerError && code != problem.Busy && code != problem.StoreFull || errors.Is(err, ErrNoWorker) {
 		s.Monitor.RecordServerError(err)
 	}
 	waiting, isWaiting := errors.AsType[waitingError](err)

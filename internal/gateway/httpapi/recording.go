@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/stage"
 )
 
 // statusClientClosed is nginx's status for a request that its client abandoned.
@@ -38,6 +39,8 @@ func (s *server) serveRecorded(writer http.ResponseWriter, request *http.Request
 	c := &call{request: request, query: parseQuery(request.URL.RawQuery), cluster: s.GetClusterContext(), startedAt: time.Now()}
 	c.recorder.ResponseWriter, c.writer = writer, &c.recorder
 	var err error
+	c.trace.EnterStage(stage.Title)
+	defer func() { s.recordStages(c, err) }()
 	if s.AccessLog != nil {
 		defer func() { s.logAccess(c, time.Since(c.startedAt), err) }()
 	}

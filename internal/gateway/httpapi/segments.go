@@ -15,17 +15,26 @@ import (
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // observeSegmentRequest returns the key that the URL names, and reports the request to its session.
 func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 	key, err := s.parseSegmentPath(c)
+	if key.Track.Kind() == segment.KindImage {
+		return key, err
+	}
 	hint := readHint(c)
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
 		return key, err
 	}
 	s.observeSubtitleRequest(c, key)
+	if hint.HasBufferLength {
+		s.useViewer(c, func(now time.Duration, v *viewer.Viewer) {
+			s.hintedExperience.AddExperience(v.ObserveHint(now, key, hint))
+		})
+	}
 	if key.Track.IsCopied() {
 		s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(now, c.titleID, key) })
 	} else if !key.Track.IsAligned() {
@@ -38,7 +47,10 @@ func (s *server) getSegment(c *call) error {
 	key, err := s.observeSegmentRequest(c)
 	if err != nil {
 		return err
+	} else if key.Track.Kind() == segment.KindImage {
+		return s.serveImage(c, key)
 	}
+	c.segmentKey = key
 	if err := s.requireStartedSession(c); err != nil {
 		return err
 	}
@@ -53,6 +65,7 @@ func (s *server) getSegment(c *call) error {
 	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()
+	c.trace.EnterStage(stage.Fetch)
 	object, err := s.fetchSegment(c, title, key)
 	if err != nil {
 		if (!c.heldAt.IsZero() || key.Track.IsCopied()) && !errors.Is(err, storeview.ErrEpochEnded) {
@@ -67,6 +80,7 @@ func (s *server) getSegment(c *call) error {
 		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
 	}
 	s.reportThroughput(c, wait, key, len(object.Data))
+	c.trace.EnterStage(stage.Send)
 	return s.writeObject(c, key, object)
 }
 
@@ -93,7 +107,11 @@ func (s *server) parseSegmentPath(c *call) (segment.Key, error) {
 	file, extension := c.request.PathValue("file"), playlist.GetSegmentExtension(key.Track)
 	digits, hasExtension := strings.CutSuffix(file, extension)
 	digits, keyID, isEncrypted := strings.Cut(digits, ".")
-	index, err := strconv.ParseUint(digits, 10, 28)
+	indexBits := 28
+	if key.Track.Kind() == segment.KindImage {
+		indexBits = 30 // The longest title has 6e8 milliseconds.
+	}
+	index, err := strconv.ParseUint(digits, 10, indexBits)
 	if err != nil || !hasExtension {
 		return key, problem.Errorf(codeSegmentNotFound, "%.40q is not the index of a segment followed by %s", file, extension)
 	}

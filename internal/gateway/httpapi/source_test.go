@@ -17,6 +17,7 @@ func (c *fakeCatalog) setHung(isHung bool) {
 }
 
 func TestDeletedTitleIsWithdrawnWithinAMinute(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{time.Second, 30 * time.Second, 44 * time.Second, time.Hour} {
 		runTest(t, func(h *harness) {
 			h.publishSegment(0)
@@ -41,6 +42,7 @@ func TestDeletedTitleIsWithdrawnWithinAMinute(t *testing.T) {
 }
 
 func TestLastProbedVersionStartsWhileTheSourceHangs(t *testing.T) {
+	t.Parallel()
 	runTest(t, func(h *harness) {
 		h.catalog.setHung(true)
 		var latest segment.TitleRef
@@ -88,6 +90,7 @@ func TestUnsealedObjectsOfAnEncryptedTitleAreRefused(t *testing.T) {
 }
 
 func TestHungSourceNeverDelaysATitleInUse(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{2 * time.Second, 30 * time.Second} {
 		runTest(t, func(h *harness) {
 			h.publishSegment(0)

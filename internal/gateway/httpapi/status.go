@@ -15,10 +15,13 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 // reportTimeout bounds the wait for another role's report: operators need an answer most when a node is silent.
 const reportTimeout = 2 * time.Second
+
+const confirmationInterval = 20 * time.Millisecond
 
 func (s *server) getStatus(c *call) error {
 	ctx, cancel := context.WithTimeout(c.getContext(), reportTimeout)
@@ -26,7 +29,7 @@ func (s *server) getStatus(c *call) error {
 	var store client.StoreStatus
 	var storeErr error
 	var group sync.WaitGroup
-	group.Go(func() { store, storeErr = s.Store.GetStatus(ctx) })
+	group.Go(func() { store, storeErr = s.getStoreStatus(ctx) })
 	status, schedulerErr := s.Schedulers.GetStatus(ctx)
 	group.Wait()
 
@@ -48,8 +51,21 @@ func (s *server) getStatus(c *call) error {
 	status.BusyTiers, status.HotTitles = replaceNil(status.BusyTiers), replaceNil(status.HotTitles)
 	status.Errors, status.Store.Members = replaceNil(status.Errors), replaceNil(store.Members)
 	status.Store.SecondsUntilFull = s.Forecast.AddSamples(time.Now(), store)
+	status.Store.IsGrowthUnknown = status.Store.SecondsUntilFull == nil && s.Forecast.HasShortHistory(time.Now())
 	health.AssessStatus(&status)
 	return c.writeJSON(status)
+}
+
+// getStoreStatus confirms an unreachable member until ctx is done if the gateway is congested: it then reads heartbeats late.
+func (s *server) getStoreStatus(ctx context.Context) (client.StoreStatus, error) {
+	isUnreachable := func(member client.StoreMember) bool { return member.State == storeclient.StateUnreachable }
+	for {
+		store, err := s.Store.GetStatus(ctx)
+		if !s.Sessions.IsCongested() || !slices.ContainsFunc(store.Members, isUnreachable) ||
+			wait.Sleep(ctx, confirmationInterval) != nil {
+			return store, err
+		}
+	}
 }
 
 // addNodes adds the nodes that the schedulers do not report.

@@ -23,13 +23,13 @@ func TestViewersOfOriginalsAreCounted(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(h, map[string]int{filmID: 1}, h.Sessions.CountOriginalViewers())
 		require.Zero(h, h.Sessions.CountWatchSeconds())
-		require.Equal(h, time.Second, h.Monitor.RemuxWaits.MergeWaits().Max)
+		require.Equal(h, time.Second, h.Monitor.Recent.MergeFigures().RemuxWaits.Max)
 
 		h.putDemand(`"rendition": "original", "position_s": 0`)
 		h.sendGet(formatFilmURL("original/5.m4s?session=stock"))
 		time.Sleep(4 * time.Second)
 		require.Equal(h, map[string]int{filmID: 2}, h.Sessions.CountOriginalViewers())
-		require.InDelta(h, 10, h.Sessions.CountWatchSeconds(), 1)
+		require.InDelta(h, 4, h.Sessions.CountWatchSeconds(), 1, "only the stock player, since the stated playhead has not moved")
 
 		h.putDemand(`"position_s": 5`)
 		require.Equal(h, map[string]int{filmID: 1}, h.Sessions.CountOriginalViewers(), "the schedulers count viewers of encodes")
@@ -55,6 +55,6 @@ func TestViewersGetNoOperatorInstructions(t *testing.T) {
 		waitForResponse := h.startHeldGet(formatFilmURL("360p/0.m4s"))
 		h.View.FailFetch(film.Key(segment.Track360p, 0), problem.Errorf(problem.StoreFull, "%w", model.ErrFull))
 		require.NotContains(h, h.requireProblem(waitForResponse(), 507, problem.StoreFull), "playhead purge")
-		require.Contains(h, h.Monitor.DescribeFault(), "playhead purge")
+		require.Empty(h, h.Monitor.DescribeFault(), "a full store is no fault of the gateway")
 	})
 }

@@ -107,8 +107,18 @@ func (s *server) getTitle(c *call) error {
 		SubtitleTracks: s.describeTracks(title, manifest.Manifest, segment.KindSubtitles),
 		Original:       s.describeOriginal(title, manifest.Manifest),
 		Warnings:       manifest.Warnings,
-		IsIndexed:      s.isIndexed(c, title),
 	}
+	if document.IsIndexed, err = s.isIndexed(c, title); err != nil {
+		return err
+	}
+	for index, bitmap := range playlist.NameTracks(manifest.BitmapSubtitles) {
+		document.BitmapSubtitleTracks = append(document.BitmapSubtitleTracks, client.BitmapSubtitleTrack{
+			Name: segment.FormatBitmapName(index), DisplayName: bitmap.Name, Language: bitmap.Language,
+			IsDefault: bitmap.IsDefault, IsForced: bitmap.Roles.IsForced,
+			Renditions: s.describeTracks(title, manifest.SelectBitmap(index), segment.KindVideo),
+		})
+	}
+	describePreviews(&document, manifest.Manifest)
 	addPathPrefix(&document, prefix)
 	return c.writeJSON(document)
 }
@@ -266,6 +276,10 @@ func (s *server) findTrack(c *call, key segment.Key) (titles.Manifest, *segment.
 	}
 	track := manifest.FindTrack(key.Track)
 	if track == nil {
+		// An index pass can add the original, so a restore can undo it.
+		if err := s.requireLatestEpoch(c); err != nil && key.Track.IsCopied() {
+			return manifest, nil, err
+		}
 		return manifest, nil, problem.Errorf(codeTrackNotFound, "title %q has no track %s", c.titleID, key.Track)
 	}
 	return manifest, track, nil

@@ -123,3 +123,14 @@ func TestManifestIsReadAgainAfterARestore(t *testing.T) {
 		require.Equal(h, "other", h.sendGet(formatTrackURL(film, "init.mp4")).Body.String())
 	})
 }
+
+func TestOriginalThatARestoreHasUndoneIsGone(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.publishSegment(0)
+		versionURL := "/v1/titles/" + film.ID + "/" + film.Version.String()
+		h.requireProblem(h.sendGet(versionURL+"/original/0.m4s"), http.StatusNotFound, codeTrackNotFound)
+		h.store.onEvent(model.Event{Kind: model.EventSeries, Lineage: segment.Lineage{7}})
+		h.requireProblem(h.sendGet(versionURL+"/original/0.m4s"), http.StatusGone, "version_gone")
+		h.requireProblem(h.sendGet(versionURL+"/1080p/0.m4s"), http.StatusNotFound, codeTrackNotFound)
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -41,16 +42,17 @@ func closeAfterResponse(writer http.ResponseWriter, request *http.Request) {
 
 // NewDeferredResult returns the answer to a statement for which the gateway has no capacity.
 // It needs no look-up of the title, which would cost more than the rest of the request.
-func NewDeferredResult(retryDelay time.Duration) *client.DemandResult {
+func NewDeferredResult(table *sessions.Table, retryDelay time.Duration) *client.DemandResult {
 	return &client.DemandResult{
 		TTLSeconds: viewer.TTL.Seconds(), Windows: []client.WindowStatus{},
-		Waiting: &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()},
+		Waiting: &client.Waiting{RetryAfterSeconds: retryDelay.Seconds()}, PrefersOtherGateway: table.PeersHaveCapacity.Load(),
 	}
 }
 
-func (c *call) deferStatement(retryDelay time.Duration) error {
+func (s *server) deferStatement(c *call, retryDelay time.Duration) error {
+	c.retryDelay = retryDelay
 	closeAfterResponse(c.writer, c.request)
-	return c.writeJSON(NewDeferredResult(retryDelay))
+	return c.writeJSON(NewDeferredResult(s.Sessions, retryDelay))
 }
 
 // requireStartedSession fails, or holds the call, while the gateway has no capacity for its session.
@@ -58,6 +60,7 @@ func (s *server) requireStartedSession(c *call) error {
 	if c.session.Name == "" {
 		return nil
 	}
+	defer c.trace.EnterStage(c.trace.EnterStage(stage.Admission))
 	if err := s.waitForAdmission(c, func() time.Duration {
 		retryDelay, _ := s.Sessions.StartSession(c.session)
 		return retryDelay

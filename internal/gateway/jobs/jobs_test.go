@@ -36,7 +36,10 @@ type memoryStore struct {
 	faults    *rand.Rand
 	readCount int
 	isFull    atomic.Bool
+	epoch     atomic.Uint64
 }
+
+func (s *memoryStore) GetEpoch() uint64 { return s.epoch.Load() }
 
 func (s *memoryStore) injectFault() error {
 	s.mutex.Lock()
@@ -70,16 +73,18 @@ func (s *memoryStore) Get(ctx context.Context, key segment.Key) (storeclient.Obj
 	return storeclient.Object{Data: s.objects[key]}, nil
 }
 
-func (s *memoryStore) Publish(_ context.Context, key segment.Key, data []byte, _ bool) (model.Entry, bool, error) {
+func (s *memoryStore) PublishContent(_ context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error) {
 	if err := s.injectFault(); err != nil {
 		return model.Entry{}, false, err
 	} else if s.isFull.Load() {
 		return model.Entry{}, false, problem.Errorf(problem.StoreFull, "no space")
+	} else if content.Epoch != nil && *content.Epoch != s.GetEpoch() {
+		return model.Entry{}, false, storeclient.ErrEpochEnded
 	}
 	s.mutex.Lock()
 	stored, isRetired := s.objects[key], s.isRetired[key.Title]
 	if stored == nil && !isRetired {
-		s.objects[key] = data
+		s.objects[key] = content.Data
 	}
 	if s.mutex.Unlock(); isRetired {
 		return model.Entry{}, false, model.ErrRetired
@@ -305,12 +310,53 @@ func TestStorageAndReadsDoNotGrowWithTheJobsEverStored(t *testing.T) {
 		time.Sleep(registryPollInterval)
 		kill()
 		for age, expectedErr := range []error{nil, ErrNotFound} {
-			time.Sleep(retention * 2 / 3)
+			c.ageJobs(3, retention*2/3)
 			_, kill = c.startGateway()
 			time.Sleep(2 * registryPollInterval)
 			kill()
 			_, err = manager.GetJob(c.Context(), id, 0, 1)
 			require.Equal(c, expectedErr, err, age)
+		}
+	})
+}
+
+// ageJobs runs only the aging of gatewayCount gateways, which start a minute apart, for duration.
+func (c *cluster) ageJobs(gatewayCount int, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(c.Context(), duration)
+	defer cancel()
+	var group sync.WaitGroup
+	for range gatewayCount {
+		group.Go(func() { NewManager(c.config).ageEndedJobs(ctx) })
+		time.Sleep(time.Minute)
+	}
+	group.Wait()
+}
+
+func TestWallClocksOfOtherGatewaysNeitherEraseNorReorderJobs(t *testing.T) {
+	runTest(t, newTreeSource("a"), func(c *cluster) {
+		manager, request := NewManager(c.config), client.JobRequest{Titles: []string{"a"}}
+		ids := []segment.Version{c.createJob(manager, request), c.createJob(manager, request), c.createJob(manager, request)}
+		require.NoError(c, manager.registry.updateList(c.Context(), func(jobs []registration) ([]registration, error) {
+			jobs[0].EndedAt, jobs[1].EndedAt = time.Now().UTC().Add(-2*retention), time.Now().UTC().Add(2*retention)
+			return jobs, nil
+		}))
+		_, err := manager.CancelJob(c.Context(), ids[2], false)
+		require.NoError(c, err)
+		for _, step := range []struct {
+			duration    time.Duration
+			expectedIDs []segment.Version
+		}{{retention - agingInterval/2, []segment.Version{ids[2], ids[1], ids[0]}}, {2 * agingInterval, nil}} {
+			c.ageJobs(3, step.duration)
+			_, kill := c.startGateway()
+			time.Sleep(2 * registryPollInterval)
+			kill()
+			registered, _, err := manager.registry.readList(c.Context())
+			require.NoError(c, err)
+			var endedIDs []segment.Version
+			for _, job := range listEndedJobs(registered) {
+				endedIDs = append(endedIDs, job.ID)
+			}
+			require.Equal(c, step.expectedIDs, endedIDs)
 		}
 	})
 }
@@ -339,6 +385,32 @@ func TestJobContinuesFromARestoredStore(t *testing.T) {
 		c.store.mutex.Unlock()
 		_, results := c.collectResults(id, func() {})
 		require.Equal(c, formatResults(expected), formatResults(results))
+	})
+}
+
+func TestRunThatOutlastsARestoreLeavesNoGapInItsCheckpoints(t *testing.T) {
+	runTest(t, newTreeSource("a"), func(c *cluster) {
+		c.config.ProcessTitle = func(ctx context.Context, _ *client.JobRequest, _ Item, _ func(Progress)) client.JobResult {
+			_ = wait.Sleep(ctx, 2*time.Minute)
+			return client.JobResult{Status: client.ResultOK}
+		}
+		manager, _ := c.startGateway()
+		id := c.createJob(manager, client.JobRequest{Titles: []string{"a"}})
+		time.Sleep(10500 * time.Millisecond)
+		synctest.Wait()
+		backup := maps.Clone(c.store.objects)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		c.store.objects = backup
+		c.store.epoch.Add(1)
+		_, results := c.collectResults(id, func() {})
+		require.Equal(c, []string{"a ok"}, formatResults(results))
+		synctest.Wait()
+		for key := range c.store.objects {
+			if key.Track == trackCheckpoints && key.Index > 0 {
+				require.Contains(c, c.store.objects, key.Title.Key(trackCheckpoints, key.Index-1))
+			}
+		}
 	})
 }
 

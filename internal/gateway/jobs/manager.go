@@ -27,6 +27,8 @@ const (
 	// An ended job is erased after retention, or once maxEndedJobs others have ended later.
 	maxEndedJobs = 1000
 	retention    = 30 * 24 * time.Hour
+	// agingInterval is the step by which the Age of a registration grows.
+	agingInterval = time.Hour
 	// maxListedEndedJobs bounds the ended jobs of ListJobs.
 	maxListedEndedJobs = 20
 	// maxCheckpointsPerPage bounds the searches for one page of results.
@@ -206,8 +208,8 @@ func listEndedJobs(jobs []registration) []registration {
 
 // CancelJob ends job id unless it has ended. With shouldErase, it also deletes its records.
 func (m *Manager) CancelJob(ctx context.Context, id segment.Version, shouldErase bool) (client.Job, error) {
-	records := newJobRecords(m.config.Store, id)
 	for {
+		records := newJobRecords(m.config.Store, id).pinEpoch()
 		last, count, err := m.readCheckpoint(ctx, records)
 		if err == nil && last.Job.State == client.JobRunning {
 			last.Job.State, last.Job.Detail, last.Results = client.JobCancelled, "", nil
@@ -231,7 +233,11 @@ func (m *Manager) CancelJob(ctx context.Context, id segment.Version, shouldErase
 func (m *Manager) registerEnd(ctx context.Context, id segment.Version) error {
 	return m.registry.updateList(ctx, func(jobs []registration) ([]registration, error) {
 		if offset := slices.Index(jobs, registration{ID: id}); offset >= 0 {
-			jobs[offset].EndedAt = time.Now().UTC()
+			endedAt := time.Now().UTC()
+			if ended := listEndedJobs(jobs); len(ended) > 0 && !endedAt.After(ended[0].EndedAt) {
+				endedAt = ended[0].EndedAt.Add(time.Nanosecond)
+			}
+			jobs[offset].EndedAt = endedAt
 		}
 		return jobs, nil
 	})

@@ -85,10 +85,19 @@ func newJobRecords(store Store, id segment.Version) jobRecords {
 	}
 }
 
+// pinEpoch is sequence.pinEpoch for the pages and the checkpoints.
+func (r jobRecords) pinEpoch() jobRecords {
+	r.pages, r.checkpoints = r.pages.pinEpoch(), r.checkpoints.pinEpoch()
+	return r
+}
+
 // registration lists a job that has records, or is about to get them.
 type registration struct {
-	ID      segment.Version `json:"id"`
-	EndedAt time.Time       `json:"ended_at,omitzero"`
+	ID segment.Version `json:"id"`
+	// EndedAt only orders the ended jobs, because the wall clocks of gateways can differ. It exceeds that of every earlier end.
+	EndedAt time.Time `json:"ended_at,omitzero"`
+	// Age is a lower bound of the time since the end, measured by monotonic clocks.
+	Age time.Duration `json:"age_ns,omitempty"`
 }
 
 // registry is the list of jobs, oldest first. Each change writes the whole list. If that is lost, the list is empty.
@@ -114,6 +123,7 @@ func (r *registry) readList(ctx context.Context) (jobs []registration, length in
 // updateList replaces the list by the result of change, which may be called repeatedly.
 func (r *registry) updateList(ctx context.Context, change func([]registration) ([]registration, error)) error {
 	for {
+		records := r.records.pinEpoch()
 		jobs, length, err := r.readList(ctx)
 		if err != nil {
 			return err
@@ -127,7 +137,7 @@ func (r *registry) updateList(ctx context.Context, change func([]registration) (
 				return err
 			}
 		}
-		if err := r.records.writeRecord(ctx, length, changed); !errors.Is(err, errConflict) {
+		if err := records.writeRecord(ctx, length, changed); !errors.Is(err, errConflict) {
 			return err
 		}
 	}

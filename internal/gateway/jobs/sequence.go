@@ -20,13 +20,14 @@ const (
 	storeTimeout = 10 * time.Second
 )
 
-// errConflict means that another gateway has written a record first.
-var errConflict = errors.New("another gateway has changed the job")
+// errConflict means that another gateway has written a record first, or that a restore may have removed the records before it.
+var errConflict = errors.New("another gateway or a restore has changed the job")
 
 // Store is the part of storeclient.Client that jobs use.
 type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
-	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
+	GetEpoch() uint64
+	PublishContent(ctx context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error)
 	RetireVersion(ctx context.Context, title segment.TitleVersion) error
 }
 
@@ -36,6 +37,14 @@ type sequence[Record any] struct {
 	getKey func(index int) segment.Key
 	// skipsLostRecords makes readLast take a record that is retired or destroyed for a zero one.
 	skipsLostRecords bool
+	// epoch is the storeclient.Content.Epoch of writes.
+	epoch *uint64
+}
+
+// pinEpoch returns a sequence whose writes fail after a restore, because they would leave a gap. It must precede their reads.
+func (s sequence[Record]) pinEpoch() sequence[Record] {
+	s.epoch = new(s.store.GetEpoch())
+	return s
 }
 
 func (s sequence[Record]) readRecord(ctx context.Context, index int) (record Record, _ error) {
@@ -60,8 +69,8 @@ func (s sequence[Record]) writeRecord(ctx context.Context, index int, record Rec
 		return err
 	}
 	data := append([]byte{recordFormat}, s2.EncodeBetter(nil, document)...)
-	winner, isWinner, err := s.store.Publish(ctx, s.getKey(index), data, false)
-	if err == nil && !isWinner && winner.Digest != segment.ComputeDigest(data) {
+	winner, isWinner, err := s.store.PublishContent(ctx, s.getKey(index), storeclient.Content{Data: data, Epoch: s.epoch})
+	if errors.Is(err, storeclient.ErrEpochEnded) || err == nil && !isWinner && winner.Digest != segment.ComputeDigest(data) {
 		return errConflict
 	}
 	return err

@@ -33,6 +33,7 @@ func (m *Manager) Run(ctx context.Context) {
 			})
 		}
 	}
+	group.Go(func() { m.ageEndedJobs(ctx) })
 	group.Go(func() {
 		for wait.Sleep(ctx, registryPollInterval) == nil {
 			registered, _, _ := m.registry.readList(ctx) // The next poll retries.
@@ -54,11 +55,30 @@ func (m *Manager) Run(ctx context.Context) {
 	}
 }
 
+// ageEndedJobs adds agingInterval to the Age of each ended job that has not changed for that long, until ctx is done.
+// So no two gateways count the same time.
+func (m *Manager) ageEndedJobs(ctx context.Context) {
+	for {
+		earlier, _, _ := m.registry.readList(ctx) // A failed read or update only delays an erasure.
+		if wait.Sleep(ctx, agingInterval) != nil {
+			return
+		}
+		_ = m.registry.updateList(ctx, func(jobs []registration) ([]registration, error) {
+			for offset, job := range jobs {
+				if !job.EndedAt.IsZero() && slices.Contains(earlier, job) {
+					jobs[offset].Age += agingInterval
+				}
+			}
+			return jobs, nil
+		})
+	}
+}
+
 func (m *Manager) eraseExpiredJobs(ctx context.Context, registered []registration) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	for rank, job := range slices.Backward(listEndedJobs(registered)) {
-		if rank < maxEndedJobs && time.Since(job.EndedAt) < retention || m.eraseJob(ctx, job.ID) != nil {
+		if rank < maxEndedJobs && job.Age < retention || m.eraseJob(ctx, job.ID) != nil {
 			return
 		}
 	}
@@ -69,6 +89,7 @@ func (m *Manager) superviseJob(ctx context.Context, records jobRecords, isCreato
 	id, startedAt := records.title.Version, time.Now()
 	lastCount, changedAt := 0, startedAt
 	for ctx.Err() == nil {
+		records = records.pinEpoch()
 		last, count, err := m.readCheckpoint(ctx, records)
 		switch {
 		case isGone(err) && time.Since(startedAt) > submissionTimeout:

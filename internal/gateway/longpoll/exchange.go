@@ -19,7 +19,11 @@ type poll struct {
 
 // exchange is one run of a handler, and its http.ResponseWriter.
 type exchange struct {
-	cancel context.CancelCauseFunc
+	startTime time.Time
+	cancel    context.CancelCauseFunc
+	// responding ends once the handler needs a poll, or has ended.
+	responding     context.Context
+	markResponding context.CancelFunc
 	// polls passes the open poll to the handler. It is closed if none will follow.
 	polls chan poll
 	// ended receives the value of the handler's panic, or nil.
@@ -33,6 +37,8 @@ type exchange struct {
 func startExchange(handler http.Handler, request *http.Request, onEnd func()) *exchange {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(request.Context()))
 	e := &exchange{cancel: cancel, polls: make(chan poll), ended: make(chan any, 1), header: http.Header{}}
+	e.startTime = time.Now()
+	e.responding, e.markResponding = context.WithCancel(context.Background())
 	request = request.Clone(context.WithValue(ctx, exchangeKey{}, e))
 	go func() {
 		defer func() {
@@ -41,6 +47,7 @@ func startExchange(handler http.Handler, request *http.Request, onEnd func()) *e
 				cause = fmt.Sprintf("%v\n%s", cause, debug.Stack())
 			}
 			cancel(nil)
+			e.markResponding()
 			onEnd()
 			e.ended <- cause
 		}()
@@ -79,6 +86,7 @@ func (e *exchange) abandonRequest() {
 // selectPoll waits for the poll that carries the response.
 func (e *exchange) selectPoll() poll {
 	if e.selected.writer == nil {
+		e.markResponding()
 		if e.selected = <-e.polls; e.selected.writer == nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -28,6 +28,13 @@ const (
 	pollDuration   = 500 * time.Millisecond
 	// maxPollCount leaves 2 of nginx's 10 internal redirects to its error pages.
 	maxPollCount = 8
+	// Before each poll, a subrequest waits for the response, with up to maxWaitCount requests. Its pollHeader has waitMarker, a
+	// "+" for each of those, and longWaitSuffix in longWaitLocation, whose timeout is 2.1 s. Together they last over 90 s.
+	waitLocation, longWaitLocation = "/playhead-wait", "/playhead-long-wait"
+	waitMarker, longWaitSuffix     = "wait", "-long"
+	maxWaitCount                   = 11
+	// A request that has been held for longWaitAge is a look-ahead, or has long missed its deadline.
+	longWaitDuration, longWaitAge = 1300 * time.Millisecond, 6 * time.Second
 	// maxPollsPerSecond bounds the load that waiting viewers add to a saturated gateway.
 	maxPollsPerSecond = 2000
 	// resumeTimeout is the time after a redirect at which the client counts as disconnected.
@@ -72,8 +79,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		request = request.WithContext(request.Context())
 		request.Body = io.NopCloser(bytes.NewReader(body))
 	}
-	id, _, _ := strings.Cut(value, "+")
+	id, suffix, _ := strings.Cut(value, "+")
 	key := requestKey{id, request.Method, request.RequestURI, request.Header.Get("Authorization")}
+	if strings.HasPrefix(suffix, waitMarker) {
+		writer.WriteHeader(h.waitForResponse(request.Context(), key, suffix, writer.Header()))
+		return
+	}
 	var current *exchange
 	if resumed, isKnown := h.redirected.LoadAndDelete(key); isKnown {
 		current = resumed.(*redirect).exchange
@@ -96,6 +107,35 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	writer.Header().Set("X-Accel-Redirect", location)
 	writer.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// waitForResponse returns the status for a subrequest: 204 if the poll should follow, and otherwise that of a redirect.
+func (h *Handler) waitForResponse(ctx context.Context, key requestKey, suffix string, header http.Header) int {
+	resumed, isKnown := h.redirected.LoadAndDelete(key)
+	if !isKnown {
+		return http.StatusNoContent
+	}
+	current, duration, location := resumed.(*redirect).exchange, pollDuration, waitLocation
+	if strings.HasSuffix(suffix, longWaitSuffix) {
+		duration = longWaitDuration
+	}
+	select {
+	case <-ctx.Done():
+		current.cancel(context.Cause(ctx)) // If the cause is a drain, the next poll carries the refusal.
+	case <-current.responding.Done():
+	case <-time.After(duration):
+	}
+	h.awaitNextPoll(key, current)
+	// Half of the limiter's burst is reserved for the polls of newer requests.
+	if ctx.Err() != nil || current.responding.Err() != nil || strings.Count(suffix, "+") >= maxWaitCount ||
+		h.limiter.Tokens() < maxPollsPerSecond/2 || !h.limiter.Allow() {
+		return http.StatusNoContent
+	}
+	if time.Since(current.startTime) >= longWaitAge {
+		location = longWaitLocation
+	}
+	header.Set("X-Accel-Redirect", location)
+	return http.StatusServiceUnavailable
 }
 
 // DrainRequests waits until no request needs another poll, or ctx is done. From its call on, new requests lose their connection.

@@ -53,6 +53,25 @@ func TestHandlerRunsOnceThroughAllPolls(t *testing.T) {
 	}
 }
 
+func TestWaitsCoverTheLongestHoldWithShortTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holdDuration = 90 * time.Second
+		handler, causes := newEchoHandler(holdDuration)
+		startedAt, response := time.Now(), sendPoll(t.Context(), handler, "/", "id")
+		for pollCount := 1; response.Code != http.StatusOK; pollCount++ {
+			require.Equal(t, pollLocation, response.Header().Get("X-Accel-Redirect"))
+			for location, waitCount := waitLocation, 1; location != ""; waitCount++ {
+				require.LessOrEqual(t, waitCount, 11, "nginx allows 10 redirects")
+				suffix := strings.Repeat("+", waitCount) + map[string]string{longWaitLocation: longWaitSuffix}[location]
+				location = sendPoll(t.Context(), handler, "/", "id+"+waitMarker+suffix).Header().Get("X-Accel-Redirect")
+			}
+			response = sendPoll(t.Context(), handler, "/", "id"+strings.Repeat("+", pollCount))
+		}
+		require.Equal(t, holdDuration, time.Since(startedAt))
+		require.Len(t, causes, 1)
+	})
+}
+
 func TestRequestEndsWithoutAPollThatHasItsCredentials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, causes := newEchoHandler(time.Minute)

@@ -3,9 +3,11 @@
 package peercache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -32,6 +34,8 @@ const (
 	pingInterval = 200 * time.Millisecond
 	// maxSilentIntervals is counted in wake-ups, so that a gateway that was itself paused does not exclude every other.
 	maxSilentIntervals = 4
+	// Without reads or signs of a fault, pingsPerInterval peers get a ping in each pingInterval, in turn.
+	pingsPerInterval = 8
 	// minOmittedBytes is the saving for which a range is sent instead of the segment, which could be cached.
 	minOmittedBytes = 64 << 10
 	// groupedSegmentCount consecutive segments have one owner, so that a title with one viewer is subscribed on few gateways.
@@ -51,9 +55,12 @@ type Config struct {
 
 // Group is one gateway's membership. It implements storeview.Peers, and is safe for concurrent use.
 type Group struct {
-	config       Config
-	self         schedulerpb.Peer
-	hasScheduler atomic.Bool
+	config                    Config
+	self                      schedulerpb.Peer
+	hasScheduler, hasCapacity atomic.Bool
+	ownDelayMilliseconds      atomic.Pointer[uint32]
+	// overduePingCount counts the healthy peers whose ping has had no answer for pingInterval.
+	overduePingCount atomic.Int32
 
 	mutex sync.RWMutex
 	peers []*peer
@@ -61,10 +68,12 @@ type Group struct {
 
 type peer struct {
 	schedulerpb.Peer
-	client   gatewaypb.CacheServiceClient
-	isListed atomic.Bool
-	// hasScheduler and hasTitleList are the answer to the last ping.
-	hasScheduler, hasTitleList atomic.Bool
+	client           gatewaypb.CacheServiceClient
+	isListed         atomic.Bool
+	pendingReadCount atomic.Int32
+	// The following fields are the answer to the last ping.
+	hasScheduler, hasTitleList, hasCapacity atomic.Bool
+	ownDelayMilliseconds                    atomic.Pointer[uint32]
 	// isAnswering is also set if the last ping was refused, as it is while the store is down.
 	isAnswering atomic.Bool
 	// health is nil while the peer owns nothing.
@@ -116,8 +125,8 @@ func (g *Group) UpdatePeers(ctx context.Context, listed []schedulerpb.Peer) {
 
 func (g *Group) monitorPeer(ctx context.Context, monitored *peer, connection *grpc.ClientConn) {
 	defer connection.Close()
-	for ; ctx.Err() == nil && (monitored.isListed.Load() || monitored.health.Load() != nil); _ = wait.Sleep(ctx, pingInterval) {
-		if err := monitored.sendPing(ctx); err != nil {
+	for ; ctx.Err() == nil && (monitored.isListed.Load() || monitored.health.Load() != nil); g.waitForNextPing(ctx, monitored) {
+		if err := g.sendPing(ctx, monitored); err != nil {
 			g.excludePeer(monitored, err)
 		} else if monitored.health.Load() == nil {
 			period := &healthyPeriod{}
@@ -130,14 +139,30 @@ func (g *Group) monitorPeer(ctx context.Context, monitored *peer, connection *gr
 	g.peers = slices.DeleteFunc(g.peers, func(known *peer) bool { return known == monitored })
 }
 
+func (g *Group) waitForNextPing(ctx context.Context, monitored *peer) {
+	for isDue := false; !isDue; {
+		tick, err := wait.SleepUntilTick(ctx, pingInterval)
+		g.mutex.RLock()
+		isTurn := (tick+slices.Index(g.peers, monitored))%((len(g.peers)+pingsPerInterval-1)/pingsPerInterval) == 0
+		g.mutex.RUnlock()
+		// Without a scheduler, ExchangeSchedulerContact needs current answers.
+		isDue = err != nil || isTurn || monitored.pendingReadCount.Load() > 0 || monitored.health.Load() == nil ||
+			g.overduePingCount.Load() > 0 || !g.hasScheduler.Load()
+	}
+}
+
 // sendPing shares the connection of the reads, so it also fails if they queue for the peer's CPU or link. A timeout
 // on each read would instead add reads to a store that is slow.
-func (p *peer) sendPing(ctx context.Context) error {
+func (g *Group) sendPing(ctx context.Context, p *peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for range maxSilentIntervals {
+		if wait.Sleep(ctx, pingInterval) == nil && p.health.Load() != nil {
+			g.overduePingCount.Add(1)
+			defer g.overduePingCount.Add(-1)
+		}
+		for range maxSilentIntervals - 1 {
 			_ = wait.Sleep(ctx, pingInterval)
 		}
 	}()
@@ -145,6 +170,8 @@ func (p *peer) sendPing(ctx context.Context) error {
 	p.isAnswering.Store(err == nil || status.Code(err) == codes.Unknown)
 	p.hasScheduler.Store(response.GetHasScheduler())
 	p.hasTitleList.Store(response.GetHasTitleList())
+	p.hasCapacity.Store(response.GetHasCapacity())
+	p.ownDelayMilliseconds.Store(cmp.Or(response, &gatewaypb.PingResponse{}).OwnDelayMs)
 	return err
 }
 
@@ -201,6 +228,35 @@ func (g *Group) ExchangeSchedulerContact(hasScheduler bool) (hasPeerWithSchedule
 	return slices.ContainsFunc(g.peers, func(known *peer) bool { return known.hasScheduler.Load() })
 }
 
+// ExchangeCapacity tells the other gateways whether this one has spare capacity, and reports whether a quarter of them have.
+// A deferred newcomer loses nothing by asking four.
+func (g *Group) ExchangeCapacity(hasCapacity bool) (peersHaveCapacity bool) {
+	g.hasCapacity.Store(hasCapacity)
+	return 4*g.countPeersIf(func(known *peer) bool { return known.hasCapacity.Load() }) >= max(g.CountAnsweringPeers(), 1)
+}
+
+// ExchangeDelay tells the other gateways this one's delay, unless isAvailable is false. It returns the median of theirs,
+// in which those that are not available count as infinite.
+func (g *Group) ExchangeDelay(delay time.Duration, isAvailable bool) (peerDelay time.Duration) {
+	var milliseconds *uint32
+	if isAvailable {
+		milliseconds = new(uint32(delay.Milliseconds()))
+	}
+	g.ownDelayMilliseconds.Store(milliseconds)
+	var delays []uint32
+	g.countPeersIf(func(known *peer) bool {
+		if reported := known.ownDelayMilliseconds.Load(); reported != nil {
+			delays = append(delays, *reported)
+		}
+		return false
+	})
+	slices.Sort(delays)
+	if index := int(max(g.CountAnsweringPeers()-1, 0) / 2); index < len(delays) {
+		return time.Duration(delays[index]) * time.Millisecond
+	}
+	return math.MaxInt64
+}
+
 // IsOwner implements storeview.Peers.
 func (g *Group) IsOwner(key segment.Key) bool {
 	owner, _ := g.findOwner(key)
@@ -217,9 +273,11 @@ func (g *Group) Read(ctx context.Context, key segment.Key, requested storeview.B
 		}
 		callContext, cancel := context.WithCancel(ctx)
 		stopWatching := context.AfterFunc(period.Context, cancel)
+		owner.pendingReadCount.Add(1)
 		response, err := owner.client.Read(callContext, &gatewaypb.ReadRequest{
 			PeerId: owner.ID, Key: key.AppendTo(nil), Offset: uint32(requested.Offset), Length: uint32(requested.Length),
 		})
+		owner.pendingReadCount.Add(-1)
 		stopWatching()
 		cancel()
 		switch {

@@ -32,6 +32,7 @@ func (s *server) checkCall(peerID uint64) error {
 func (s *server) Ping(_ context.Context, request *gatewaypb.PingRequest) (*gatewaypb.PingResponse, error) {
 	return &gatewaypb.PingResponse{
 		HasScheduler: s.group.hasScheduler.Load(), HasTitleList: s.group.config.Titles.HasList(),
+		HasCapacity: s.group.hasCapacity.Load(), OwnDelayMs: s.group.ownDelayMilliseconds.Load(),
 	}, s.checkCall(request.GetPeerId())
 }
 

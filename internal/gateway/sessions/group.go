@@ -57,6 +57,8 @@ type session struct {
 	*viewer.Viewer
 	id     ID
 	usedAt time.Duration
+	// isDormant caches Viewer.IsDormant until the next getSession, so that periodic passes do not load the viewer's memory.
+	isDormant bool
 	// grant is set by Table.StartSession.
 	grant *startGrant
 	// isResuming means that the session has returned from Group.paused, and gets its first grant without capacity.
@@ -97,7 +99,7 @@ func (g *Group) getSession(now time.Duration, id ID) *session {
 		}
 		g.sessionsByID[current.id], g.sessions = current, append(g.sessions, current)
 	}
-	if current.usedAt = now; id.IsPlayer || strings.HasPrefix(id.Name, MintedPrefix) {
+	if current.usedAt, current.isDormant = now, false; id.IsPlayer || strings.HasPrefix(id.Name, MintedPrefix) {
 		current.ObservePlaylist()
 	}
 	return current
@@ -119,10 +121,13 @@ func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
 	g.expireRetentions(now)
 	g.paused.expireRecords(now, pauseRetention, maxSessionsPerStripe)
 	g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
-		if current.IsPlaying(now) {
-			playingCount++
+		if !current.isDormant {
+			if current.IsPlaying(now) {
+				playingCount++
+			}
+			current.UpdateDemand(now)
+			current.isDormant = current.IsDormant(now)
 		}
-		current.UpdateDemand(now)
 		return now-current.usedAt > idleTimeout && g.endUnlessHolding(now, current)
 	})
 	return playingCount

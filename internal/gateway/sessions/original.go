@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// cpuLimitRetention covers the time for which admission keeps the load below that at which the CPU delay showed.
-	cpuLimitRetention = 45 * time.Second
+	// ownLimitRetention covers the time for which admission keeps the load below that at which the gateway's own delay showed.
+	ownLimitRetention = 45 * time.Second
 )
 
 func (s *session) mayRemux() bool { return s != nil && (s.isAdmittedToOriginal || s.HasPlayed()) }
@@ -21,11 +21,12 @@ func (t *Table) MayRemux(id ID) (mayRemux bool) {
 }
 
 // AdmitToOriginal returns zero if session id may have segments remuxed from now on, and otherwise the time after which its
-// client should try again. remuxLoad is that of demand.Backpressure. If canPostpone, the call can take maxPacingTime.
+// client should try again. remuxLoad is that of demand.Backpressure. The call can last until maxPacingTime after
+// pacingStart, so that the steps of one request stay within the time after which its client changes the gateway.
 // A session that has played on another gateway is admitted at once, because its move adds no remuxes.
-func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (retryDelay time.Duration) {
+func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, pacingStart time.Time) (retryDelay time.Duration) {
 	nameHash := maphash.String(t.seed, id.Name)
-	for pacedTime := time.Duration(0); ; pacedTime += capacity.TickInterval {
+	for {
 		state := capacity.Free
 		t.useGroup(nameHash, func(now time.Duration, g *Group) {
 			current := g.getSession(now, id)
@@ -36,8 +37,12 @@ func (t *Table) AdmitToOriginal(id ID, remuxLoad float64, canPostpone bool) (ret
 			defer t.starts.mutex.Unlock()
 			if current.isAdmittedToOriginal = state == capacity.Free; current.isAdmittedToOriginal {
 				t.starts.endWaitLocked(nameHash)
-			} else if state == capacity.Full || !canPostpone || pacedTime >= maxPacingTime {
-				retryDelay = t.starts.scheduleRetryLocked(now, nameHash)
+			} else if state == capacity.Full || time.Since(pacingStart) >= maxPacingTime {
+				limit := t.starts.ownLimit
+				if now >= t.starts.ownLimitEnd {
+					limit = t.Remuxes.FindLimit(remuxLoad)
+				}
+				retryDelay = t.starts.scheduleRetryLocked(now, nameHash, limit)
 				t.starts.remuxLoad = remuxLoad
 				t.starts.remuxWaitEnd = max(t.starts.remuxWaitEnd, now+retryDelay+minRetryDelay)
 			}
@@ -57,11 +62,11 @@ func (t *Table) HasRemuxWaiters() bool {
 }
 
 // FindRemuxLimit returns the client.Status.AdmissionLimit for which newcomers to originals wait. It is
-// empty if none do, or if requests have recently waited for the gateway's own CPU, which delays remuxes too.
+// empty if none do, or if requests have recently waited for the gateway's own CPU or link, which delays remuxes too.
 func (t *Table) FindRemuxLimit() string {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	if now := time.Since(t.createdAt); now >= t.starts.remuxWaitEnd || now < t.starts.cpuLimitEnd {
+	if now := time.Since(t.createdAt); now >= t.starts.remuxWaitEnd || now < t.starts.ownLimitEnd {
 		return ""
 	}
 	return t.Remuxes.FindLimit(t.starts.remuxLoad)

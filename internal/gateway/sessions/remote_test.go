@@ -21,7 +21,7 @@ func TestOnlySessionsThatHavePlayedAreKnownToOtherGateways(t *testing.T) {
 		sender.AnnounceSession = func(hash demand.ID) { receiver.AddRemoteSessions([]uint64{uint64(hash)}) }
 		go sender.Run(ctx)
 		playing, newcomer := ID{Name: "playing", IsPlayer: true}, ID{Name: "newcomer", IsPlayer: true}
-		require.Zero(t, sender.AdmitToOriginal(newcomer, 0, false))
+		require.Zero(t, sender.AdmitToOriginal(newcomer, 0, time.Time{}))
 		sender.UseViewer(playing, func(_ time.Duration, v *viewer.Viewer) {
 			v.ObserveDelivery(segment.Key{Track: segment.TrackOriginal})
 		})

@@ -36,6 +36,10 @@ type Table struct {
 	// The owner feeds Remuxes with the calls to workers, and Egress with the responses.
 	Remuxes capacity.Remuxes
 	Egress  capacity.Meter
+	// The owner sets PeersHaveCapacity while HasSpareCapacity holds for a quarter of the other gateways.
+	PeersHaveCapacity atomic.Bool
+	// The owner sets PeerDelay to the median GetOwnDelay of the other gateways, in nanoseconds. It is infinite by default.
+	PeerDelay atomic.Int64
 	// AnnounceSession, if set before Run, passes the hash of a session that has played to AddRemoteSessions of other gateways.
 	AnnounceSession func(hash demand.ID)
 
@@ -66,8 +70,10 @@ type stripe struct {
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed()}
 	table.starts.credit, table.starts.grantCounts = math.Inf(1), map[uint64]int{}
-	table.starts.egress = &table.Egress
+	table.starts.egress, table.Egress.IsLink = &table.Egress, true
 	table.turns.freeCount = turnsPerCore * runtime.GOMAXPROCS(0)
+	table.PeerDelay.Store(math.MaxInt64)
+	table.starts.deferredCounts = map[string]int64{}
 	table.starts.suspensionExpiries = map[uint64]time.Duration{}
 	var fileLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for an invalid argument.
@@ -98,7 +104,11 @@ func (t *Table) Run(ctx context.Context) {
 
 // UseViewer calls use with exclusive access to the viewer of session id, which it creates if necessary.
 func (t *Table) UseViewer(id ID, use func(now time.Duration, v *viewer.Viewer)) {
-	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) { use(now, g.GetViewer(now, id)) })
+	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) {
+		current := g.getSession(now, id)
+		use(now, current.Viewer)
+		current.isDormant = current.IsDormant(now)
+	})
 }
 
 // HoldRequest is Group.HoldRequest. The caller must call release once.
@@ -158,7 +168,9 @@ func (t *Table) CountOriginalViewers() map[string]int {
 	for index := range uint64(stripeCount) {
 		t.useGroup(index, func(now time.Duration, g *Group) {
 			for _, current := range g.sessions {
-				if titleID, isFound := current.FindCopiedTitle(now); isFound {
+				if current.isDormant {
+					continue
+				} else if titleID, isFound := current.FindCopiedTitle(now); isFound {
 					counts[titleID]++
 				}
 			}

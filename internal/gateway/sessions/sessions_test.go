@@ -34,6 +34,23 @@ func TestEvictionBoundsSessionsAndTheirDemand(t *testing.T) {
 	require.EqualValues(t, table.CountSessions()-1, len(demands))
 }
 
+func TestDemandOfAFormerlyDormantSessionExpires(t *testing.T) {
+	demands, id := demandSet{}, ID{Name: "viewer"}
+	group := NewGroup(demands, func() demand.ID { return 1 })
+	title := viewer.Title{TitleRef: segment.NewTitleRef("film", "", "", 0), Duration: time.Hour}
+	key := title.Key(segment.Track720p, 0)
+	group.GetViewer(0, id).ObserveJoinedRequest(0, key, 0, viewer.Hint{})
+	group.UpdateSessions(0)
+	require.True(t, group.findSession(id).isDormant)
+
+	group.GetViewer(0, id).StateDemand(0, viewer.Statement{Title: title, Tracks: []segment.Track{key.Track}})
+	group.UpdateSessions(viewer.TTL / 2)
+	require.Len(t, demands, 1)
+	group.UpdateSessions(viewer.TTL)
+	require.Empty(t, demands)
+	require.True(t, group.findSession(id).isDormant)
+}
+
 func TestDeletedSessionIsNotCountedUntilItStartsAgain(t *testing.T) {
 	table, id := NewTable(demandSet{}), ID{Name: "viewer"}
 	for range 2 {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/gateway/capacity"
 	"github.com/dimora/playhead/internal/ramp"
@@ -41,6 +42,12 @@ const (
 	refillShare, refillDecay = 0.9, 0.995
 )
 
+// The gateway's own limits. That of its CPU time includes its reads from the store.
+const limitCPU, limitIngress, limitEgress = "cpu", "ingress", "egress"
+
+// StartLimits lists the causes of a deferred start.
+var StartLimits = []string{limitCPU, limitIngress, limitEgress, client.LimitWorkers, client.LimitStore, client.LimitSource}
+
 // startLimiter grants the gateway's own capacity. A scheduler cannot: a
 // session that plays ready segments or an original needs nothing from it.
 type startLimiter struct {
@@ -51,8 +58,9 @@ type startLimiter struct {
 	// grants holds a *startGrant for each started session, the oldest first.
 	grants list.List
 	// grantCounts is keyed by the hash of a session's name.
-	grantCounts   map[uint64]int
-	deferredCount atomic.Int64
+	grantCounts map[uint64]int
+	// deferredCounts is keyed by the elements of StartLimits.
+	deferredCounts map[string]int64
 	// waitExpiries is indexed by that hash. A collision only lengthens a retry delay.
 	waitExpiries [1 << 16]time.Duration
 	// retryDeadlines is indexed likewise. A session counts as waiting until then, unless it starts.
@@ -70,8 +78,9 @@ type startLimiter struct {
 	remuxWaitEnd time.Duration
 	// remuxLoad is the demand.Backpressure.RemuxLoad of the latest such refusal.
 	remuxLoad float64
-	// cpuLimitEnd is cpuLimitRetention after the latest mean CPU delay above pacingDelay.
-	cpuLimitEnd time.Duration
+	// ownLimitEnd is ownLimitRetention after the latest mean wait above pacingDelay for ownLimit: limitCPU or limitIngress.
+	ownLimitEnd time.Duration
+	ownLimit    string
 	// egress is Table.Egress.
 	egress *capacity.Meter
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
@@ -124,7 +133,7 @@ func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostp
 	defer l.mutex.Unlock()
 	isLinkQueued := l.egress.GetState(0) == capacity.Queued
 	if !l.hasCapacityLocked(nameHash) || isLinkQueued && !canPostpone {
-		return nil, l.scheduleRetryLocked(now, nameHash)
+		return nil, l.scheduleRetryLocked(now, nameHash, l.findStartLimit())
 	} else if canPostpone && (l.pacingTime > 0 && now > l.lastRetryAt || isLinkQueued) {
 		return nil, 0
 	}
@@ -152,8 +161,16 @@ func (l *startLimiter) endWaitLocked(nameHash uint64) {
 	l.retryDeadlines[nameHash%uint64(len(l.retryDeadlines))] = 0
 }
 
-func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64) (retryDelay time.Duration) {
-	l.deferredCount.Add(1)
+// findStartLimit returns the element of StartLimits for which a session gets no grant.
+func (l *startLimiter) findStartLimit() string {
+	if l.egress.GetState(0) != capacity.Free {
+		return limitEgress
+	}
+	return limitCPU
+}
+
+func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64, limit string) (retryDelay time.Duration) {
+	l.deferredCounts[limit]++
 	spacing := retryPeriod / time.Duration(max(l.grants.Len(), minScaledCount))
 	l.lastRetryAt = min(max(l.lastRetryAt+spacing, now+minRetryDelay), now+maxRetryDelay)
 	// With equal waits, the sessions of one surge would all be absent while the gateway has capacity for them.
@@ -188,6 +205,10 @@ func (l *startLimiter) suspendExcessLocked(now, latestDelay time.Duration) {
 	}
 }
 
+func (l *startLimiter) getCPUDelayLocked() time.Duration {
+	return time.Duration(l.cpuDelay.Mean * float64(time.Second))
+}
+
 // AddDelaySample records how long requests wait for the CPU and for a read. The owner calls it every ramp.UpdateInterval.
 func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
@@ -196,9 +217,12 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
-	t.Remuxes.SetOwnDelay(time.Duration(t.starts.cpuDelay.Mean * float64(time.Second)))
-	if t.starts.cpuDelay.Mean > pacingDelay.Seconds() {
-		t.starts.cpuLimitEnd = now + cpuLimitRetention
+	ingressDelay, _ := t.Remuxes.Ingress.GetDelays()
+	t.Remuxes.SetOwnDelay(t.starts.getCPUDelayLocked() + ingressDelay)
+	if t.starts.getCPUDelayLocked() > pacingDelay {
+		t.starts.ownLimitEnd, t.starts.ownLimit = now+ownLimitRetention, limitCPU
+	} else if ingressDelay > pacingDelay {
+		t.starts.ownLimitEnd, t.starts.ownLimit = now+ownLimitRetention, limitIngress
 	}
 	maps.DeleteFunc(t.starts.suspensionExpiries, func(_ uint64, expiry time.Duration) bool { return now >= expiry })
 	t.starts.suspendExcessLocked(now, cpuDelay)
@@ -246,7 +270,7 @@ func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 				return
 			}
 			var grant *startGrant
-			if grant, retryDelay = t.starts.requestGrant(now, nameHash, pacedTime <= maxPacingTime); grant != nil {
+			if grant, retryDelay = t.starts.requestGrant(now, nameHash, pacedTime < maxPacingTime); grant != nil {
 				current = g.getSession(now, id)
 				current.grant, isStarted = grant, true
 				g.setDeleted(current, false)
@@ -284,11 +308,15 @@ func (t *Table) ScheduleRetry(name string) time.Duration {
 	if t.starts.grantCounts[nameHash] > 0 || t.starts.hasCapacityLocked(nameHash) {
 		return 0
 	}
-	return t.starts.scheduleRetryLocked(time.Since(t.createdAt), nameHash)
+	return t.starts.scheduleRetryLocked(time.Since(t.createdAt), nameHash, t.starts.findStartLimit())
 }
 
-// CountDeferredStarts returns the number of retries that were scheduled.
-func (t *Table) CountDeferredStarts() int64 { return t.starts.deferredCount.Load() }
+// CountDeferredStarts returns the number of retries that were scheduled because of limit, an element of StartLimits.
+func (t *Table) CountDeferredStarts(limit string) int64 {
+	t.starts.mutex.Lock()
+	defer t.starts.mutex.Unlock()
+	return t.starts.deferredCounts[limit]
+}
 
 // EstimateWaitingCount returns the number of sessions that were refused and are expected to retry.
 func (t *Table) EstimateWaitingCount() int64 {

@@ -22,6 +22,8 @@ const (
 	turnDelayTolerance = 2
 	// A congestion ends congestionHoldTime after the last delay above pacingDelay, once no session waits.
 	congestionHoldTime = 5 * time.Second
+	// contextDelay is the wait after which a request needs its context, which adds to the cost of a cached segment.
+	contextDelay = 100 * time.Millisecond
 )
 
 // turnQueue makes the requests of recent sessions wait outside the run queue while the gateway is congested.
@@ -53,7 +55,7 @@ func (q *turnQueue) computeMeanWait() (mean time.Duration) {
 }
 
 // acquireTurn returns nil if the caller must call releaseTurn. startedAt is the start of its session.
-func (q *turnQueue) acquireTurn(ctx context.Context, startedAt time.Duration) error {
+func (q *turnQueue) acquireTurn(getContext func() context.Context, startedAt time.Duration) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCount > 0 {
@@ -65,14 +67,18 @@ func (q *turnQueue) acquireTurn(ctx context.Context, startedAt time.Duration) er
 	q.mutex.Unlock()
 	select {
 	case <-node.Value.granted:
-	case <-ctx.Done():
+	case <-time.After(contextDelay):
+		select {
+		case <-node.Value.granted:
+		case <-getContext().Done():
+		}
 	}
 	q.mutex.Lock()
 	if node.Owner == nil {
 		return nil
 	}
 	node.Remove()
-	return context.Cause(ctx)
+	return context.Cause(getContext())
 }
 
 func (q *turnQueue) releaseTurn() {
@@ -96,8 +102,11 @@ func (q *turnQueue) addSampleLocked(now, cpuDelay time.Duration, hasWaitingSessi
 	return turnDelay
 }
 
+// IsCongested reports whether requests have recently waited for the CPU.
+func (t *Table) IsCongested() bool { return t.turns.congestedAt.Load() != 0 }
+
 // WaitForTurn returns when a request of session id, which is started, may use the CPU, or ctx is done.
-// It calls getContext only for a request that must queue.
+// It calls getContext only for a request that queues for contextDelay.
 func (t *Table) WaitForTurn(id ID, getContext func() context.Context) error {
 	q := &t.turns
 	congestedAt := time.Duration(q.congestedAt.Load())
@@ -112,7 +121,7 @@ func (t *Table) WaitForTurn(id ID, getContext func() context.Context) error {
 	if grant == nil || grant.grantedAt <= congestedAt-surgeLeadTime {
 		return nil
 	}
-	if err := q.acquireTurn(getContext(), grant.grantedAt); err != nil {
+	if err := q.acquireTurn(getContext, grant.grantedAt); err != nil {
 		return err
 	}
 	runtime.Gosched()

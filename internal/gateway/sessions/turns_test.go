@@ -38,7 +38,7 @@ func TestWaitForATurnLimitsTheStartOfSessions(t *testing.T) {
 		table := NewTable(demandSet{})
 		startSessions(table, ramp.MinSessionCount)
 		table.turns.freeCount = 0
-		go func() { _ = table.turns.acquireTurn(t.Context(), 0) }()
+		go func() { _ = table.turns.acquireTurn(t.Context, 0) }()
 		time.Sleep(2 * ramp.MaxDelay)
 		for range 3 {
 			table.AddDelaySample(0, 0)
@@ -53,7 +53,7 @@ func TestTheOldestSessionGetsTheNextTurn(t *testing.T) {
 		granted := make(chan time.Duration)
 		for _, startedAt := range []time.Duration{3, 1, 2} {
 			go func() {
-				_ = queue.acquireTurn(t.Context(), startedAt)
+				_ = queue.acquireTurn(t.Context, startedAt)
 				granted <- startedAt
 			}()
 			synctest.Wait()

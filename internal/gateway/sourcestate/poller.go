@@ -41,6 +41,8 @@ type poller[Value any] struct {
 	onLoad func(id string, value Value)
 	// isFound, if set, reports whether value is that of a title that the source has.
 	isFound func(value Value) bool
+	// isListed, if set, reports whether a listing of the source has had title id.
+	isListed func(id string) bool
 	// A client can fill otherQueue by naming missing titles, so the titles that were found have their own.
 	foundQueue, otherQueue *loadQueue
 	states                 *otter.Cache[string, *pollState[Value]]
@@ -55,6 +57,8 @@ type loadQueue struct {
 }
 
 func newLoadQueue() *loadQueue { return &loadQueue{calls: storeview.NewReadQueue(MaxSourceCalls)} }
+
+func (q *loadQueue) isSaturated() bool { return q.loadCount.Load() >= MaxSourceCalls }
 
 // Observation is the result of one call of the source.
 type Observation[Value any] struct {
@@ -115,7 +119,7 @@ func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time
 	if p.isFound != nil && p.isFound(state.latest.Load().Value) {
 		queue = p.foundQueue
 	}
-	if state.loaded == nil && (timeout > 0 || queue.loadCount.Load() < MaxSourceCalls) {
+	if state.loaded == nil && (timeout > 0 || !queue.isSaturated()) {
 		queue.loadCount.Add(1)
 		state.loaded, state.startedAt = make(chan struct{}), time.Now()
 		go p.runLoad(strings.Clone(id), state, queue, storeview.Flow{ID: storeview.GetFlow(ctx).ID})
@@ -144,6 +148,9 @@ func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQ
 	ctx, cancel := context.WithTimeout(p.lifetime, SourceTimeout)
 	defer cancel()
 	defer queue.loadCount.Add(-1)
+	if queue == p.otherQueue && queue.isSaturated() && p.isListed != nil && p.isListed(id) {
+		flow.ID = ^flow.ID // It takes turns with the client's unlisted titles.
+	}
 	results := make(chan Observation[Value], 1)
 	if queue.calls.AcquirePermit(storeview.WithFlow(ctx, flow)) == nil {
 		go func() {

@@ -45,9 +45,10 @@ func TestPollerQueuesNoBackgroundLoadBehindOthers(t *testing.T) {
 // Loads of missing titles fill its queue for longer than SourceTimeout.
 func newSaturatedPoller(t *testing.T) *poller[bool] {
 	polled := newPoller(t.Context(), func(ctx context.Context, id string, _ bool) (bool, error) {
-		return id == "known" || id == "new", wait.Sleep(ctx, time.Second)
+		return id == "known" || id == "new" || id == "listed", wait.Sleep(ctx, time.Second)
 	})
 	polled.isFound = func(exists bool) bool { return exists }
+	polled.isListed = func(id string) bool { return id == "listed" }
 	require.True(t, polled.reloadValue(t.Context(), "known", SourceTimeout).Value)
 	for number := range 8 * MaxSourceCalls {
 		go polled.reloadValue(t.Context(), strconv.Itoa(number), SourceTimeout)
@@ -72,14 +73,22 @@ func TestUnknownTitlesDelayNoFirstLoad(t *testing.T) {
 	}
 }
 
-func TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient(t *testing.T) {
-	var symptom error
+// loadDuringOwnFlood returns the error of the first load of id, whose client keeps requesting unknown titles.
+func loadDuringOwnFlood(t *testing.T, id string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		polled := newSaturatedPoller(t)
 		for number := range 2 * MaxSourceCalls {
 			time.AfterFunc(time.Millisecond, func() { polled.reloadValue(t.Context(), "later"+strconv.Itoa(number), time.Second) })
 		}
-		symptom = polled.reloadValue(t.Context(), "new", 3*time.Second).Err
+		err = polled.reloadValue(t.Context(), id, 3*time.Second).Err
 	})
-	knownbug.Expect(t, symptom)
+	return err
+}
+
+func TestUnknownTitlesDelayNoFirstLoadOfTheirOwnClient(t *testing.T) {
+	require.NoError(t, loadDuringOwnFlood(t, "listed"))
+}
+
+func TestUnknownTitlesDelayNoUnlistedTitleOfTheirOwnClient(t *testing.T) {
+	knownbug.Expect(t, loadDuringOwnFlood(t, "new"))
 }

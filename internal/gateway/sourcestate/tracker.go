@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
@@ -59,6 +60,18 @@ func NewTracker(lifetime context.Context, config Config, versions Versions) *Tra
 	t.watchMountLog()
 	t.statuses, t.sidecars = newPoller(t.lifetime, t.loadMountedStatus), newPoller(t.lifetime, t.loadSidecars)
 	t.statuses.onLoad, t.statuses.isFound = t.startAudit, Status.HasTitle
+	if config.TitleIndex != nil {
+		t.statuses.isListed = func(id string) bool {
+			name, err := DecodeTitleID(id)
+			return err == nil && config.TitleIndex.IsListed(name)
+		}
+		t.sidecars.isListed = t.statuses.isListed
+		t.statuses.onLoad = func(id string, status Status) {
+			if t.startAudit(id, status); status.NotFoundErr != nil && t.statuses.otherQueue.isSaturated() {
+				config.TitleIndex.StartScans()
+			}
+		}
+	}
 	t.sidecars.isFound = func(sidecars sidecarStatus) bool { return sidecars.isKnown }
 	return t
 }
@@ -104,6 +117,8 @@ type Config struct {
 	Profile string
 	View    *storeview.View
 	Store   provenance.Store
+	// TitleIndex, if set, keeps requests for unknown titles from delaying the listed ones.
+	TitleIndex *titleindex.Index
 }
 
 // DecodeTitleID is segment.DecodeTitleID, but fails with problem.TitleNotFound.

@@ -126,6 +126,9 @@ func (t *Title) loadCopies(
 	}
 	copies, decodeErr := segment.DecodeCopies(key.Track, stored.Data, stored.Digest)
 	t.view.Counters.StoreReads.Add(int64(max(len(copies)-1, 0))) // It counts segments, and readStored has counted one.
+	if len(copies) > 0 {
+		t.view.wasDigestRecord.Store(copies[0].Data == nil)
+	}
 	if len(copies) == 0 || copies[0].Data != nil {
 		built = nil
 		for _, copied := range copies {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -14,6 +15,7 @@ import (
 type sharedFetch struct {
 	signals chan fetchSignal
 	cancel  context.CancelFunc
+	trace   stage.Trace
 	// The title's mutex guards waiterCount.
 	waiterCount int
 
@@ -103,6 +105,9 @@ func (t *Title) WaitUntilReady(ctx context.Context, key segment.Key, stateDemand
 }
 
 func (f *sharedFetch) waitForSignal(ctx context.Context) (*model.Entry, error) {
+	if len(f.signals) == 0 {
+		f.trace.EnterStage(stage.EncodeWait)
+	}
 	select {
 	case signal := <-f.signals:
 		return signal.entry, signal.err
@@ -124,6 +129,7 @@ func (t *Title) awaitFetch(ctx context.Context, id fetchID, load func(context.Co
 }
 
 func (f *sharedFetch) waitForResult(ctx context.Context) (*Object, error) {
+	stage.GetTrace(ctx).AddFetch(&f.trace)
 	select {
 	case <-f.done:
 		return f.object, f.err
@@ -181,7 +187,11 @@ func (t *Title) removeFetchLocked(key fetchID, fetch *sharedFetch) {
 }
 
 func (t *Title) runFetch(ctx context.Context, key fetchID, fetch *sharedFetch, load loadFunc) {
-	fetch.object, fetch.err = load(ctx, fetch)
+	fetch.object, fetch.err = load(stage.WithTrace(ctx, &fetch.trace), fetch)
+	fetch.trace.EnterStage(stage.None)
+	if kind := key.Track.ListMembers()[0].Kind(); kind != segment.KindMetadata && kind != segment.KindImage {
+		t.view.Stages.ObserveTimes(fetch.trace.GetTimes())
+	}
 	t.mutex.Lock()
 	t.removeFetchLocked(key, fetch)
 	t.mutex.Unlock()
@@ -200,6 +210,7 @@ func (t *Title) readObject(ctx context.Context, key segment.Key, entry *model.En
 }
 
 func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Entry) (stored storeclient.Object, err error) {
+	stage.GetTrace(ctx).EnterStage(stage.StoreRead)
 	if err := v.readQueue.AcquirePermit(ctx); err != nil {
 		return stored, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 )
 
 const (
@@ -51,7 +52,7 @@ func (c *rangeReadCounter) addRead(key segment.Key) (count uint32) {
 // Its owner is unlikely to have it, and its viewer may have waited for the encode.
 func (t *Title) isReadFromPeer(key segment.Key) bool {
 	if kind := key.Track.Kind(); t.view.peers == nil || kind != segment.KindVideo && kind != segment.KindAudio ||
-		key.Track.IsCopied() && t.hasDigestRecords.Load() {
+		key.Track.IsCopied() && (t.hasDigestRecords.Load() || t.view.wasDigestRecord.Load()) {
 		return false
 	}
 	t.mutex.Lock()
@@ -70,6 +71,7 @@ func (t *Title) fetchFromPeer(ctx context.Context, key segment.Key, requested By
 		object, err = t.readFromPeer(ctx, key, requested)
 	} else {
 		object, err = t.awaitFetch(ctx, fetchID{key, fromPeer}, func(ctx context.Context) (*Object, error) {
+			stage.GetTrace(ctx).EnterStage(stage.PeerRead)
 			// With one queue for both kinds of read, two gateways whose permits all waited for each other would deadlock.
 			if err := t.view.peerQueue.AcquirePermit(ctx); err != nil {
 				return nil, err

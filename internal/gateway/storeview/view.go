@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -69,6 +70,8 @@ type View struct {
 	MayBeRestored func() bool
 
 	Counters Counters
+	// Stages has the times of the fetches of segments. The owner adds those of its requests.
+	Stages *stage.Histogram
 
 	peers      Peers
 	peerQueue  *ReadQueue
@@ -87,6 +90,8 @@ type View struct {
 	// unsentBytes is the weight of all Title.unsent.
 	unsentBytes atomic.Int64
 	resetCount  atomic.Uint64
+	// wasDigestRecord means that the latest copied segment that was read from the store had no bytes.
+	wasDigestRecord atomic.Bool
 	// naming is the latest model.EventSeries.
 	naming atomic.Pointer[model.Event]
 }
@@ -105,6 +110,8 @@ func New(config Config) *View {
 		peers: config.Peers, peerQueue: NewReadQueue(maxConcurrentReads), rangeReads: rangeReadCounter{seed: maphash.MakeSeed()},
 		cache: otter.Must(&otter.Options[segment.Key, *Object]{MaximumWeight: config.CacheBytes, Weigher: computeWeight}),
 	}
+	view.Stages = stage.NewHistogram("playhead_gateway_stage_seconds",
+		"Time that a request for a title, or the fetch of a segment, spends in a stage.", stage.Title, stage.RemuxTransfer)
 	view.coldReads.queue, view.coldReads.countByKey = NewReadQueue(maxConcurrentReads), map[segment.Key]int{}
 	for offset := range view.stripes {
 		view.stripes[offset].titles = map[segment.TitleVersion]*Title{}

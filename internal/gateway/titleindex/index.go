@@ -153,6 +153,17 @@ func (i *Index) loadCompleteList(ctx context.Context, directory string, startTim
 	return list, err
 }
 
+// IsListed reports whether the latest scan of the catalog has found the title name. It neither starts a scan nor waits for one.
+func (i *Index) IsListed(name string) bool {
+	i.allTitles.mutex.Lock()
+	finished := i.allTitles.finished
+	i.allTitles.mutex.Unlock()
+	return finished != nil && finished.list.containsName(name)
+}
+
+// StartScans starts the periodic scans of the catalog, as the first query does.
+func (i *Index) StartScans() { i.startRefresh() }
+
 func (i *Index) refreshPeriodically(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, refreshInterval) {
 		i.allTitles.startScanIf((*scan).isOutdated)

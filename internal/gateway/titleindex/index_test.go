@@ -2,6 +2,7 @@ package titleindex
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -83,6 +84,20 @@ func TestDirectoriesAreListedInNaturalOrder(t *testing.T) {
 	require.Equal(t, append([]string{"c/week 9", "c/week 10"}, titles...), findAll(t, index, Query{Directory: "/c/"}))
 	require.Equal(t, []string{"c", "cc.mp4"}, findAll(t, index, Query{Text: " "}))
 	require.Empty(t, findAll(t, index, Query{Directory: "missing"}))
+}
+
+func TestIsListedFindsExactlyTheScannedNames(t *testing.T) {
+	var names []string
+	for number := range 3 * namesPerBlock {
+		names = append(names, fmt.Sprint("Talk ", number))
+	}
+	index := New(t.Context(), &memoryCatalog{names: names}, 1<<20)
+	index.StartScans()
+	require.Eventually(t, func() bool { return index.IsListed(names[0]) }, time.Minute, time.Millisecond)
+	for _, name := range names {
+		require.True(t, index.IsListed(name), name)
+		require.False(t, index.IsListed(strings.ToLower(name)) || index.IsListed(name+"z"), name)
+	}
 }
 
 func TestSearchIgnoresCaseAccentsAndWordOrder(t *testing.T) {

@@ -38,6 +38,12 @@ func (l nameList) iterateMatches(terms []term, after string) iter.Seq[string] {
 	}
 }
 
+func (l nameList) containsName(name string) bool {
+	sortKey := buildSortKey(name)
+	index := sort.Search(len(l), func(index int) bool { return l[index].lastSortKey >= sortKey })
+	return index < len(l) && slices.Contains(l[index].decodeNames(), name)
+}
+
 func (l nameList) computeDigest() uint64 {
 	digest := xxhash.New()
 	for _, hashed := range l {

@@ -18,6 +18,10 @@ type Hint struct {
 	// Rate is the playback rate. Zero is a pause.
 	Rate    float64
 	HasRate bool
+	// IsStarting means that the player waits to start or resume, HasStalled that its buffer has run out since its last request.
+	IsStarting, HasStalled bool
+	// StartDelay is the start-up time, which a player of version 2 reports once.
+	StartDelay time.Duration
 	// SessionID is the player's own name for the playback.
 	SessionID string
 }
@@ -37,16 +41,20 @@ func ParseCMCD(list string) Hint {
 			hint.BufferLength, hint.HasBufferLength = parseMilliseconds(value)
 		case "dl":
 			deadline, hasDeadline = parseMilliseconds(value)
-		case "su", "bs":
-			// A start or a stall means an empty buffer, unless a length is given.
-			hasDeadline = hasDeadline || value == "" || value == "?1"
+		case "su":
+			hint.IsStarting = value == "" || value == "?1"
+		case "bs":
+			hint.HasStalled = value == "" || value == "?1"
+		case "msd":
+			hint.StartDelay, _ = parseMilliseconds(value)
 		case "pr":
 			hint.Rate, hint.HasRate = parseNumber(value)
 		case "sid":
 			hint.SessionID = strings.Trim(value, `"`)
 		}
 	}
-	if hasDeadline && !hint.HasBufferLength {
+	// A start or a stall means an empty buffer, unless a length is given.
+	if (hasDeadline || hint.IsStarting || hint.HasStalled) && !hint.HasBufferLength {
 		hint.BufferLength, hint.HasBufferLength = scaleDuration(deadline, min(cmp.Or(hint.Rate, 1), MaxRate)), true
 	}
 	return hint

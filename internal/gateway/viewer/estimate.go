@@ -40,6 +40,8 @@ type estimate struct {
 	// The estimate is demand for demandTitle until expiresAt. Only a request for a missing segment starts that.
 	demandTitle Title
 	expiresAt   time.Duration
+	// copiedRun holds the consecutive indexes of the latest requests for copied segments.
+	copiedRun segment.Range
 }
 
 // ObserveRequest updates the estimated playhead. It is called for every segment
@@ -107,7 +109,26 @@ func (v *Viewer) ObserveCopiedRequest(now time.Duration, titleID string, key seg
 	if v.copiedExpiresAt = now + TTL; v.copiedTitleID != titleID {
 		v.copiedTitleID = strings.Clone(titleID) // It is a substring of the request's URL.
 	}
-	v.getEstimate(key.Track).expiresAt = 0
+	e := v.getEstimate(key.Track)
+	if e.expiresAt = 0; key.Index != e.copiedRun.End {
+		e.copiedRun.Start = key.Index
+	}
+	e.copiedRun.End = key.Index + 1
+}
+
+// EstimateCopiedLead returns the playback time until the viewer needs the requested copied segment at key, which
+// begins at the media time start. It is zero after a seek, whose request can precede its statement.
+func (v *Viewer) EstimateCopiedLead(now time.Duration, key segment.Key, start time.Duration, hint Hint) time.Duration {
+	switch run := v.getEstimate(key.Track).copiedRun; {
+	case key.Index == run.Start || !run.Contains(key.Index):
+		return 0
+	case v.HasStatement(now):
+		return max(scaleDuration(start-v.stated.extrapolatePosition(now), 1/v.stated.getWindowRate()), 0)
+	case hint.HasBufferLength:
+		return hint.BufferLength
+	default:
+		return demand.MustHorizon
+	}
 }
 
 // observeFullBuffer learns the player's buffer limit from its first idle period. A request never has

@@ -44,6 +44,9 @@ func (v *Viewer) StateDemand(now time.Duration, statement Statement) (capped []I
 	}
 	title := statement.Title.TitleVersion
 	isSeek := !v.stated.isReachable(now, title, statement.Position) || !slices.Equal(statement.Tracks, v.statement.Tracks)
+	if played := statement.Position - v.stated.position; !isSeek && played > 0 {
+		v.playsUntil = max(v.playsUntil, now) + min(scaleDuration(played, 1/v.stated.getWindowRate()), now-v.stated.updatedAt)
+	}
 	v.advanceStage(demand.Newcomer)
 	v.stated.moveTo(now, title, statement.Position, statement.Rate, isSeek)
 	v.statement, v.statementExpiresAt = statement, now+TTL

@@ -51,7 +51,7 @@ type Title struct {
 }
 
 func (t *Title) lacksTrack(key segment.Key) bool {
-	return t.tracks != nil && t.TitleVersion == key.Title && !slices.Contains(t.tracks, key.Track)
+	return t.tracks != nil && t.TitleVersion == key.Title && !slices.Contains(t.tracks, key.Track.ToUnburned())
 }
 
 // NewTitle returns the Title of a probed version.
@@ -81,6 +81,8 @@ type Viewer struct {
 	statement          Statement
 	statementExpiresAt time.Duration
 	stated             playhead
+	// playsUntil is extended by the playback time between two statements, which thus counts one interval late.
+	playsUntil time.Duration
 	// wasThrottled is the state of stated when its demand was last built.
 	wasThrottled bool
 
@@ -90,8 +92,10 @@ type Viewer struct {
 	copiedTitleID   string
 	copiedExpiresAt time.Duration
 
-	videoMeter, audioMeter throughputMeter
-	hasFetchedPlaylist     bool
+	experience experienceMeter
+
+	videoMeter, audioMeter                 throughputMeter
+	hasFetchedPlaylist, hasReceivedSegment bool
 	// hasPlayedOriginal leaves the session a demand.Newcomer, because an encode costs 60 times as much as a remux.
 	hasPlayedOriginal bool
 	// bufferLimit is the media time that the player fetches ahead. It is zero while unknown.
@@ -121,7 +125,7 @@ func (v *Viewer) IsStockPlayer() bool {
 
 // ObserveDelivery records that the segment at key is being sent. Unlike positions and requests, a client cannot claim that.
 func (v *Viewer) ObserveDelivery(key segment.Key) {
-	switch {
+	switch v.hasReceivedSegment = true; {
 	case v.session.Stage != demand.Newcomer:
 	case key.Track == segment.TrackOriginal:
 		v.hasPlayedOriginal = true
@@ -165,6 +169,18 @@ func (v *Viewer) UpdateDemand(now time.Duration) {
 	v.updateHeldDemand(now)
 }
 
+// IsDormant reports whether v has no demand, does not play, and stays so until a method changes it.
+// That holds for a session that has requested only ready encodes.
+func (v *Viewer) IsDormant(now time.Duration) bool {
+	for offset := range v.estimates {
+		if now < v.estimates[offset].expiresAt {
+			return false
+		}
+	}
+	return !v.HasStatement(now) && now >= v.copiedExpiresAt && len(v.held) == 0 &&
+		!slices.ContainsFunc(v.sent, func(sent *demand.Demand) bool { return sent != nil })
+}
+
 // RestateDemand sends the playhead's demand again, so that the scheduler repeats the failures within it.
 func (v *Viewer) RestateDemand(now time.Duration) {
 	if v.HasStatement(now) {
@@ -195,12 +211,20 @@ func (v *Viewer) FindCopiedTitle(now time.Duration) (titleID string, isFound boo
 	}
 }
 
-// IsPlaying reports whether the stated or an estimated playhead is in force and is not paused.
+// IsPlaying reports whether the stated or an estimated playhead advances. That of a waiting or stalled viewer does not.
 func (v *Viewer) IsPlaying(now time.Duration) bool {
-	if _, isCopied := v.FindCopiedTitle(now); isCopied {
-		return !v.HasStatement(now) || v.statement.Rate > 0
+	if v.HasStatement(now) {
+		return now < v.playsUntil
+	} else if _, isCopied := v.FindCopiedTitle(now); isCopied {
+		return v.hasReceivedSegment
 	}
-	return slices.ContainsFunc(v.sent[:firstHeldIDOffset], func(sent *demand.Demand) bool { return sent != nil && sent.Rate > 0 })
+	for offset := range v.estimates {
+		// The first estimate in force is that of the video, if there is any.
+		if e := &v.estimates[offset]; now < e.expiresAt {
+			return e.rate > 0 && e.extrapolatePosition(now) < v.getDeliveredEnd(e)
+		}
+	}
+	return false
 }
 
 // HasHeldRequests reports whether any HoldRequest awaits its ReleaseRequest.

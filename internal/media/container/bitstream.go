@@ -116,6 +116,18 @@ func FindConstantSPS(configuration []byte, reader *Reader, firstPacketOffset int
 	return nil
 }
 
+// UpdateCRC adds data to the CRC-32 of MPEG and Ogg, whose bit order package crc32 lacks.
+func UpdateCRC(checksum uint32, data []byte) uint32 {
+	const polynomial = 0x04C11DB7
+	for _, octet := range data {
+		checksum ^= uint32(octet) << 24
+		for range 8 {
+			checksum = checksum<<1 ^ checksum>>31*polynomial
+		}
+	}
+	return checksum
+}
+
 // HasNonIDRSlice reports whether an H.264 packet holds a picture that does not reset the decoder.
 func HasNonIDRSlice(packet []byte, lengthSize int) bool {
 	for unit := range h264.ListUnits(packet, lengthSize) {

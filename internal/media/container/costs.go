@@ -27,14 +27,16 @@ func ListIntervalExtents(page []byte, timescale Timescale, end time.Duration) it
 	return slices.Values(extents)
 }
 
-// ComputeSourceCosts returns the cost of each segment of a title whose media time 0 is the timestamp origin.
-// firstFrameTimes holds the timestamp that the first frame of each segment shows. Without a keyframe the result is empty.
-func ComputeSourceCosts(extents iter.Seq[Extent], origin time.Duration, firstFrameTimes []time.Duration) segment.SourceCosts {
-	var keyframeTimes []time.Duration
+// ComputeSourceCosts returns the cost of each segment of a title whose media time 0 is the timestamp origin, and the
+// media time of each keyframe.
+// firstFrameTimes holds the timestamp that the first frame of each segment shows. Without a keyframe the results are empty.
+func ComputeSourceCosts(
+	extents iter.Seq[Extent], origin time.Duration, firstFrameTimes []time.Duration,
+) (costs segment.SourceCosts, keyframeTimes segment.StartTimes) {
 	byteCounts := make([]float64, len(firstFrameTimes))
 	for extent := range extents {
 		if extent.StartsWithKeyframe {
-			keyframeTimes = append(keyframeTimes, extent.Start)
+			keyframeTimes = append(keyframeTimes, extent.Start-origin)
 		}
 		start, end := extent.Start-origin, max(extent.End, extent.Start+1)-origin
 		if index := segment.ToIndex(start); end == start+1 && start >= 0 && int(index) < len(byteCounts) {
@@ -47,14 +49,13 @@ func ComputeSourceCosts(extents iter.Seq[Extent], origin time.Duration, firstFra
 		}
 	}
 	if len(keyframeTimes) == 0 {
-		return nil
+		return nil, nil
 	}
 	slices.Sort(keyframeTimes)
-	var costs segment.SourceCosts
 	for index, frameTime := range firstFrameTimes {
-		laterKeyframe, _ := slices.BinarySearch(keyframeTimes, frameTime+1)
-		preroll := frameTime - keyframeTimes[max(laterKeyframe-1, 0)]
+		laterKeyframe, _ := slices.BinarySearch(keyframeTimes, frameTime-origin+1)
+		preroll := frameTime - origin - keyframeTimes[max(laterKeyframe-1, 0)]
 		costs = costs.Append(segment.SourceCost{Preroll: preroll, Bytes: int64(byteCounts[index])})
 	}
-	return costs
+	return costs, keyframeTimes
 }

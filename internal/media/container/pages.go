@@ -2,8 +2,11 @@ package container
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"iter"
 	"math"
+	"sync/atomic"
+	"weak"
 )
 
 // Pages collects the index pages of a title.
@@ -47,10 +50,12 @@ func (e *SampleEncoder) AddSample(sample Sample) {
 func DecodeSamples(page []byte) iter.Seq[Sample] { return DecodeSamplesFrom(page, math.MinInt64) }
 
 // DecodeSamplesFrom is DecodeSamples from the last keyframe, if any, that precedes all samples with a PTS above start.
+// page must never change, and no shorter page may share its memory.
 func DecodeSamplesFrom(page []byte, start int64) iter.Seq[Sample] {
 	return func(yield func(Sample) bool) {
-		var sample Sample
-		for position := skipSamples(page, start, &sample); ; {
+		cursor := skipSamples(page, start)
+		sample := Sample{Offset: cursor.endOffset, PTS: cursor.pts, Duration: cursor.duration}
+		for position := cursor.position; ; {
 			var values [4]int64
 			if position = decodeValues(page, position, &values); position < 0 {
 				return
@@ -66,17 +71,40 @@ func DecodeSamplesFrom(page []byte, start int64) iter.Seq[Sample] {
 	}
 }
 
-// skipSamples returns the position of the first sample of DecodeSamplesFrom, and sets previous to its predecessor.
-func skipSamples(page []byte, start int64, previous *Sample) (keyframePosition int) {
+// pageCursor is the state of a decoder before a keyframe of a page. No sample up to that keyframe has a PTS above maxPTS.
+type pageCursor struct {
+	page                             weak.Pointer[byte]
+	position                         int
+	endOffset, pts, duration, maxPTS int64
+}
+
+// latestCursors holds the latest result of skipSamples by a hash of the page's address. Playback then skips only one segment.
+var latestCursors [1 << 12]atomic.Pointer[pageCursor]
+
+var cursorSeed = maphash.MakeSeed()
+
+// skipSamples returns the cursor before the first sample of DecodeSamplesFrom.
+func skipSamples(page []byte, start int64) (keyframe pageCursor) {
+	if len(page) == 0 || start == math.MinInt64 {
+		return keyframe
+	}
+	keyframe.page, keyframe.maxPTS = weak.Make(&page[0]), math.MinInt64
+	slot := &latestCursors[maphash.Comparable(cursorSeed, keyframe.page)%uint64(len(latestCursors))]
+	if latest := slot.Load(); latest != nil && latest.page == keyframe.page && latest.maxPTS <= start {
+		keyframe = *latest
+	}
 	var values [4]int64
-	for position, endOffset, pts, duration := 0, int64(0), int64(0), int64(0); ; {
-		next := decodeValues(page, position, &values)
-		if next < 0 || pts+duration+values[2] > start {
-			return keyframePosition
+	for cursor := keyframe; ; {
+		next := decodeValues(page, cursor.position, &values)
+		pts := cursor.pts + cursor.duration + values[2]
+		if cursor.maxPTS = max(cursor.maxPTS, pts); next < 0 || pts > start {
+			slot.Store(new(keyframe))
+			return keyframe
 		} else if values[1]&1 == 1 {
-			keyframePosition, previous.Offset, previous.PTS, previous.Duration = position, endOffset, pts, duration
+			keyframe = cursor
 		}
-		position, endOffset, pts, duration = next, endOffset+values[0]+values[1]>>1, pts+duration+values[2], duration+values[3]
+		cursor.position, cursor.pts = next, pts
+		cursor.endOffset, cursor.duration = cursor.endOffset+values[0]+values[1]>>1, cursor.duration+values[3]
 	}
 }
 

@@ -17,15 +17,20 @@ func TestDecodingFromATimestampSkipsOnlyEarlierGOPs(t *testing.T) {
 				IsKeyframe: rapid.Bool().Draw(t, "isKeyframe"),
 			}
 		})).Draw(t, "samples")
-		start, first, isAfterStart := rapid.Int64Range(-10, 100).Draw(t, "start"), 0, false
 		var encoder SampleEncoder
-		for index, sample := range samples {
+		for _, sample := range samples {
 			encoder.AddSample(sample)
-			if isAfterStart = isAfterStart || sample.PTS > start; !isAfterStart && sample.IsKeyframe {
-				first = index
-			}
 		}
 		require.True(t, slices.Equal(samples, slices.Collect(DecodeSamples(encoder.Page))))
-		require.True(t, slices.Equal(samples[first:], slices.Collect(DecodeSamplesFrom(encoder.Page, start))))
+		// Each search but the first can start at the cursor of the previous one.
+		for _, start := range rapid.SliceOfN(rapid.Int64Range(-10, 100), 1, 8).Draw(t, "starts") {
+			first, isAfterStart := 0, false
+			for index, sample := range samples {
+				if isAfterStart = isAfterStart || sample.PTS > start; !isAfterStart && sample.IsKeyframe {
+					first = index
+				}
+			}
+			require.True(t, slices.Equal(samples[first:], slices.Collect(DecodeSamplesFrom(encoder.Page, start))))
+		}
 	})
 }

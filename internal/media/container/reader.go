@@ -51,7 +51,10 @@ func (r *Reader) Size() int64 { return r.source.Size() }
 func (r *Reader) PlanReads(samples ...Sample) {
 	r.plan = nil
 	compareOffsets := func(a, b Sample) int { return cmp.Compare(a.Offset, b.Offset) }
-	for _, sample := range slices.SortedFunc(slices.Values(samples), compareOffsets) {
+	if !slices.IsSortedFunc(samples, compareOffsets) {
+		samples = slices.SortedFunc(slices.Values(samples), compareOffsets)
+	}
+	for _, sample := range samples {
 		if last, end := len(r.plan)-1, sample.Offset+sample.Size; last >= 0 && sample.Offset <= r.plan[last].End+maxPlanGapBytes {
 			r.plan[last].End = max(r.plan[last].End, end)
 		} else if end > sample.Offset {
@@ -61,11 +64,11 @@ func (r *Reader) PlanReads(samples ...Sample) {
 	source.SetReadPlan(r.source, r.plan)
 }
 
-// PreloadRange is PlanReads for one range, and starts to load all of it instead of only the read-ahead.
+// PreloadRange is PlanReads for one range, and starts to load up to maxBytes of it instead of only the read-ahead.
 func (r *Reader) PreloadRange(offset, size int64) {
-	const stepBytes = 1 << 20
+	const stepBytes, maxBytes = 1 << 20, 48 << 20
 	r.PlanReads(Sample{Offset: offset, Size: size})
-	for position := offset + stepBytes; position < offset+size; position += stepBytes {
+	for position := offset + stepBytes; position < offset+min(size, maxBytes); position += stepBytes {
 		_, _ = r.source.ReadAt(nil, position)
 	}
 }

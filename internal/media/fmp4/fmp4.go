@@ -65,17 +65,7 @@ type Display struct {
 	EntryBoxes []mp4.Box
 }
 
-// BuildVideoInit returns the initialization segment and the RFC 6381 codec
-// string for an AVC decoder configuration record.
-func BuildVideoInit(clock Clock, configuration []byte) (data []byte, codec string, err error) {
-	record, err := avc.DecodeAVCDecConfRec(configuration)
-	if err != nil || len(record.SPSnalus) == 0 || len(record.PPSnalus) == 0 {
-		return nil, "", errors.Join(errors.New("the AVC configuration record has no SPS or no PPS"), err)
-	}
-	return BuildAVCInit(clock, record.SPSnalus[0], record.PPSnalus)
-}
-
-// BuildAVCInit is BuildVideoInit for the NAL units of one SPS and its PPSs.
+// BuildAVCInit returns the initialization segment and the RFC 6381 codec string for the NAL units of one SPS and its PPSs.
 func BuildAVCInit(clock Clock, spsUnit []byte, ppsUnits [][]byte) (data []byte, codec string, err error) {
 	sps, err := avc.ParseSPSNALUnit(spsUnit, false)
 	if err != nil {

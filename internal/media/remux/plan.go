@@ -41,10 +41,8 @@ type Limits struct {
 	VideoBitsPerSecond int
 	// AudioBitsPerSecond is the highest bit rate of audio that is copied beside encoded video.
 	AudioBitsPerSecond int
-	// KeepsGrid means that stored renditions lack the keyframes of an original.
-	KeepsGrid bool
-	// KeepsAudioGrid means that a stored manifest of the version has no segment.Original.PairedAudio.
-	KeepsAudioGrid bool
+	// Stored, if set, is an earlier manifest of the version. Its tracks keep their keyframes and cuts.
+	Stored *segment.Manifest
 	// NeedsReplacements excludes the tracks of which no encode can replace a segment: see media.ErrUnreplaceable.
 	NeedsReplacements bool
 }
@@ -70,7 +68,8 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 	video, err := plan.Video.planTrack(source, manifest.Duration, limits.VideoBitsPerSecond)
 	if err = limits.checkTrack(&video, err); err == nil {
 		original.Tracks, original.HasOverlaps = []segment.TrackInfo{video}, plan.Video.KeepsDurations
-		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video, limits.KeepsGrid)
+		planSwitching(original, manifest.GetTimeline(&video), source.Description.Video,
+			limits.Stored != nil && !limits.Stored.Original.HasAlignedRenditions)
 	} else if err := recordRefusal(original, segment.TrackOriginal, err); err != nil {
 		return nil, err
 	}
@@ -95,10 +94,10 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 			manifest.Tracks[offset] = track
 		}
 	}
-	if !limits.KeepsAudioGrid {
+	if limits.Stored == nil || limits.Stored.Original.PairedAudio != 0 {
 		pairAudio(manifest)
 	}
-	return plan, nil
+	return plan, plan.omitUnverifiedTracks(source, manifest, limits.Stored)
 }
 
 // pairAudio cuts the copied audio of an original at the times of its video, if that includes the default track.

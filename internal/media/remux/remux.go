@@ -33,6 +33,8 @@ type Source struct {
 	Pages container.Pages
 	// IsCached tells NewPlan that the probe has just read every packet.
 	IsCached bool
+	// MayReadAll tells NewPlan that the source is within the read budget, or that this is an index pass.
+	MayReadAll bool
 	// VisitPacket, if set, receives each packet of a video segment. isFirst marks the keyframe at its start.
 	VisitPacket func(packet []byte, offset int64, isFirst bool)
 	// mode is set by RebuildSegment.

@@ -32,6 +32,8 @@ var (
 		`|(?:^|\W)(?:[C-HX-Zc-hx-z]:\\|\\(?:hat|hbar|hline|hspace|hfill|href|Nu)\b)`)
 	// ambiguousCode matches a code that can also be the separator of an account or a relative path: `FBI\Nand`, `ACME\Nina`.
 	ambiguousCode = regexp.MustCompile(`[\pL\pN]\\N(?:\p{Ll}|\p{Lu}{2})`)
+	// accountCode matches the form of ambiguousCode that accounts have, and that ends few lines of prose.
+	accountCode = regexp.MustCompile(`\p{Lu}[\p{Lu}\pN]+\\N\p{Ll}`)
 
 	// overrideCodes matches an escaped brace, and the override blocks of an event, with the vector drawing that one can start.
 	overrideCodes = regexp.MustCompile(`\\[{}]|\{[^}]*\\p[1-9][^}]*\}[^{]*|\{[^}]*\}`)
@@ -86,17 +88,14 @@ func convertCues(markup *regexp.Regexp, texts ...string) []string {
 
 // replaceCodes applies codeReplacer to those cues of one track whose backslashes are not literal. An ambiguousCode is literal
 // if the cues show that their writer did not use codes: none has an unambiguous code, and one has a real line break or
-// fewer than one in maxCuesPerCode has a code at all.
+// fewer than one in maxCuesPerCode has a code other than an accountCode.
 func replaceCodes(texts []string) {
 	const maxCuesPerCode = 20
 	hasLineBreak, hasCode, codeCueCount := false, false, 0
-	isLiteral := func(text string) bool {
-		return !strings.Contains(text, `\`) || literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, ""))
-	}
 	for _, text := range texts {
 		hasLineBreak = hasLineBreak || strings.Contains(strings.TrimSpace(text), "\n")
-		if !isLiteral(text) {
-			hasCode = hasCode || strings.Contains(ambiguousCode.ReplaceAllString(text, ""), `\`)
+		hasCode = hasCode || hasUnambiguousCode(text)
+		if !isLiteral(text) && strings.Contains(accountCode.ReplaceAllString(text, ""), `\`) {
 			codeCueCount++
 		}
 	}
@@ -106,6 +105,15 @@ func replaceCodes(texts []string) {
 			texts[index] = codeReplacer.Replace(text)
 		}
 	}
+}
+
+// isLiteral reports whether the cue text has no code, whatever the other cues are.
+func isLiteral(text string) bool {
+	return !strings.Contains(text, `\`) || literalBackslash.MatchString(subRipMarkup.ReplaceAllString(text, ""))
+}
+
+func hasUnambiguousCode(text string) bool {
+	return !isLiteral(text) && strings.Contains(ambiguousCode.ReplaceAllString(text, ""), `\`)
 }
 
 // convertText keeps bold, italic and underline, removes the other matches of markup and blank lines, and escapes the rest.

@@ -44,10 +44,12 @@ func encodeText(t *testing.T, text string, characterSet encoding.Encoding) []byt
 
 func TestParseFileAcceptsEveryFormatEncodingAndLineEnd(t *testing.T) {
 	expected := []Cue{
-		{1500 * time.Millisecond, 2 * time.Second, "<i>été</i>\nb"},
-		{time.Hour + 2*time.Second, time.Hour + 3*time.Second, "1 &lt; 2"},
+		{1500 * time.Millisecond, 2 * time.Second, "<i>été</i>\nb", ""},
+		{time.Hour + 2*time.Second, time.Hour + 3*time.Second, "1 &lt; 2", ""},
 	}
-	for _, file := range equivalentFiles {
+	settings := []string{"line:0", "", "line:0", "", "line:0.7%,end position:3.0%", ""}
+	for index, file := range equivalentFiles {
+		expected[0].Settings = settings[index]
 		for suffix, characterSet := range map[string]encoding.Encoding{
 			".srt": unicode.UTF8, ".vtt": unicode.UTF8BOM, ".ass": unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
 			".cp1252.srt": charmap.Windows1252, ".utf-16le.srt": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
@@ -248,10 +250,11 @@ func FuzzTextStaysText(f *testing.F) {
 		cues, _ := ParseFile(text)
 		for _, codec := range []string{"mov_text", "ass", "webvtt", "wvtt"} {
 			text, _ := DecodePacket(codec, data)
-			cues = append(cues, Cue{Text: text})
+			cues = append(cues, Cue{Text: text, Settings: ParseLayout(codec, data, 1).ReadSettings(codec, data, data)})
 		}
 		for _, cue := range cues {
 			require.True(t, utf8.ValidString(cue.Text))
+			require.Equal(t, filterSettings(cue.Settings), cue.Settings)
 			require.NotRegexp(t, "[<>\r]|\n\n", tagRemover.Replace(cue.Text))
 		}
 	})
@@ -331,7 +334,7 @@ func TestSubRipConvertsTheCodesOfSubStationAlpha(t *testing.T) {
 		`JOHN:\NHello`: "JOHN:\nHello", `Q:\NWhy?`: "Q:\nWhy?", `the set \{1, 2\}`: "the set {1, 2}",
 		`C:\home\Notes`: `C:\home\Notes`, `\\host\home`: `\\host\home`, `E = \hbar w`: `E = \hbar w`, `x \in \N`: `x \in \N`,
 		`CORP\hsmith`: `CORP\hsmith`, `acme\hans`: `acme\hans`,
-		`the FBI\Nand me`: "the FBI\nand me", `PUBLIC DOMAIN\NAND MORE`: "PUBLIC DOMAIN\nAND MORE", `my\NName`: "my\nName",
+		`the FBI\Nand me\Ntoo`: "the FBI\nand me\ntoo", `PUBLIC DOMAIN\NAND MORE`: "PUBLIC DOMAIN\nAND MORE", `my\NName`: "my\nName",
 	} {
 		cues, err := ParseFile(formatCues(text, 1))
 		require.NoError(t, err)
@@ -355,8 +358,15 @@ func TestOtherCuesDecideWhetherABackslashInANameIsText(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, cues[0].Text)
 		}
+		isAccount := name != `Documents\Notes` && name != `lab7\NORA`
 		for plainCueCount, expected := range map[int]string{5: converted, 50: name} {
-			cues, err := ParseFile(formatCues(name, 1) + formatCues("one line", plainCueCount))
+			cues, err := ParseFile(formatCues(name, 1) + formatCues(`one\Ntwo`, 1) + formatCues("one line", plainCueCount))
+			require.NoError(t, err)
+			require.Equal(t, expected, cues[0].Text)
+			// Without another code, only the form of an account differs.
+			if cues, err = ParseFile(formatCues(name, 1) + formatCues("one line", plainCueCount)); isAccount {
+				expected = name
+			}
 			require.NoError(t, err)
 			require.Equal(t, expected, cues[0].Text)
 		}
@@ -366,19 +376,31 @@ func TestOtherCuesDecideWhetherABackslashInANameIsText(t *testing.T) {
 	}
 }
 
-// The same cue is a converted line break in `FBI\Nand`.
-func TestBackslashInANameWithoutOtherEvidenceIsText(t *testing.T) {
-	text, err := DecodePacket("subrip", []byte(`ACME\Nina`))
-	require.NoError(t, err)
+func TestBackslashAfterAnUppercaseDomainIsText(t *testing.T) {
+	for _, text := range []string{`ACME\Nina`, `log in as LAB7\Nora or CORP\Nick`} {
+		packetText, err := DecodePacket("subrip", []byte(text))
+		require.NoError(t, err)
+		require.Equal(t, text, packetText)
+		cues, err := ParseFile(formatCues(text, 3) + formatCues("one line", 3))
+		require.NoError(t, err)
+		require.Equal(t, text, cues[0].Text)
+	}
+}
+
+// The cues have the forms of `one\Ntwo` and `ACME\Nina`, whose meanings are more common.
+func TestBackslashBetweenWordsWithoutOtherEvidenceKeepsItsMeaning(t *testing.T) {
 	var symptom error
-	if text != `ACME\Nina` {
-		symptom = fmt.Errorf("the text is %q", text)
+	for text, expected := range map[string]string{`acme\Nina`: `acme\Nina`, `the FBI\Nand me`: "the FBI\nand me"} {
+		actual, err := DecodePacket("subrip", []byte(text))
+		if require.NoError(t, err); actual != expected {
+			symptom = fmt.Errorf("the text is %q, expected %q", actual, expected)
+		}
 	}
 	knownbug.Expect(t, symptom)
 }
 
 func TestIrregularTimingLineStartsACue(t *testing.T) {
-	expected := []Cue{{time.Second, 1900 * time.Millisecond, "a"}, {5 * time.Second, 7 * time.Second, "b"}}
+	expected := []Cue{{time.Second, 1900 * time.Millisecond, "a", ""}, {5 * time.Second, 7 * time.Second, "b", ""}}
 	for _, lines := range []string{
 		"2\n00: 00: 05,000 --> 00: 00: 07,000", "\u200f2\n\u200f00:00:05,000 --> 00:00:07,000\u200e",
 		"2\n00:00:05, 000 --> 00:00:07, 000",

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/wait"
@@ -88,12 +87,7 @@ func (o *Outbox[Message]) sendMessages(send func(Message) error) error {
 
 // RunTicker calls tick every claim.TickInterval until ctx is done.
 func RunTicker(ctx context.Context, tick func()) {
-	for ticks := time.Tick(claim.TickInterval); ; {
-		select {
-		case <-ticks:
-			tick()
-		case <-ctx.Done():
-			return
-		}
+	for wait.Sleep(ctx, wait.ComputeTickDelay(claim.TickInterval)) == nil {
+		tick()
 	}
 }

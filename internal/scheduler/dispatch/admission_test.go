@@ -80,6 +80,27 @@ func TestStatusCountsTheLoadOfWaitingSessions(t *testing.T) {
 	require.InDelta(t, (5*3.0/10+5*0.5)/4, status.MustLoad, 0.1)
 }
 
+func TestMustLoadHasNoSpikeAfterARestart(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.SetGatewayState(0, ledger.GatewayState{AdmissionRate: math.Inf(1)})
+	h.runWithSlots(500*time.Millisecond, 4)
+	const viewerCount, cost = 22, 50 * time.Millisecond
+	const expected = viewerCount * float64(cost) / float64(segment.Duration) / 4
+	for index := range uint32(10) {
+		for id := demand.ID(1); id <= viewerCount; id++ {
+			stated := newDemand(fmt.Sprint(id), index, 1)
+			stated.Session, stated.SinceSeek = demand.Session{ID: id, Stage: demand.Playing, State: admitted}, time.Minute+h.now
+			h.stateDemand(id, stated)
+			require.Less(t, h.ComputeMustLoad(), 1.5*expected, "segment %d", index)
+			for _, granted := range h.requestClaims(3) {
+				h.completeClaim(granted, cost)
+			}
+		}
+		h.runWithSlots(segment.Duration, 4)
+	}
+	require.InEpsilon(t, expected, h.ComputeMustLoad(), 0.2)
+}
+
 func TestAWaitingSessionIsNotAdmittedByStatingThatItPlays(t *testing.T) {
 	h := fillScheduler(t)
 	h.stateSession(8, "8", 0, demand.Playing)

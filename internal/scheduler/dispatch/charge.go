@@ -162,6 +162,7 @@ func (v *viewer) needsEncodeNear(demanded *track, index uint32) bool {
 // countMustWork records the segments that enter a must window for the first time.
 func (t *sessionTable) countMustWork(current *viewer) {
 	owner := current.session
+	isMovedWindow := owner.movedTitle == current.title && owner.frontiers == [kindCount]frontier{}
 	for demanded, index := range current.iterateMustSegments(current.Windows) {
 		if current.findUncharged(demanded, index) == index || owner.isBulk() {
 			continue
@@ -170,7 +171,10 @@ func (t *sessionTable) countMustWork(current *viewer) {
 		own := &owner.frontiers[demanded.getKindIndex()]
 		own.advanceTo(t.now, demanded, index+1)
 		work := t.estimateWork(current, demanded, index)
-		t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
+		// The initial estimate can be 40 times too high, and the previous scheduler has counted the window of a moved viewer.
+		if t.isCalibrated() && !isMovedWindow {
+			t.statistics.recordMustWork(time.Duration(work[ledger.Workers] * float64(time.Second)))
+		}
 		if !demanded.ready.Contains(index) && !t.isCalibrated() {
 			t.ledger.RecordUncalibratedWork(work[ledger.Workers])
 		} else if current.needsEncodeNear(demanded, index) && t.isCalibrated() {

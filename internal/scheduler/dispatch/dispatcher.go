@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/average"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/ledger"
 	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/scheduler/tuning"
@@ -229,6 +230,8 @@ func (d *Dispatcher) getStoreRate() float64 {
 func (d *Dispatcher) SetStoreBackpressure(backpressure demand.Backpressure) {
 	if d.storeBackpressure = backpressure; backpressure.IsBusy[demand.Soon] {
 		d.storeOverloadedUntil = d.now + demand.MustDeadline
+	} else if problem.GetCode(d.statistics.lastFailure) == problem.StoreFull {
+		d.statistics.lastFailure = nil // Space has been freed.
 	}
 }
 

@@ -275,9 +275,16 @@ func (t *leaseTable) isNewClaimFaster(held *lease, needed cursor) bool {
 		}
 		return t.planner.isWorthRestart(needed, remaining)
 	}
+	if held.Tier == demand.Must || held.dueAt <= t.now || needed.entersAt > t.now {
+		return false
+	}
+	// While slots are spare, requests that overtake the demand of their seek start its segments at once, as look-ahead work.
+	isPremature := held.nextIndex == held.Segments.Start && t.now-held.progressedAt < t.tuning.OverdueMargin &&
+		t.pool.targets[0].Value.slots.GetMaxSlack() > claim.MaxForegroundSlack &&
+		t.planner.isWorthRestart(needed, t.estimateRemainingCost(held, needed.index))
 	// In a burst, a look-ahead claim that has not been promoted is suspended, with unknown progress.
-	return held.Tier != demand.Must && held.dueAt > t.now && t.planner.isBurst() && needed.entersAt < t.now &&
-		held.Cost > t.planner.buildPenalty(&needed).timelyCost && t.planner.planPartition(&needed, nil, 1).count > 1
+	isSuspended := t.planner.isBurst() && needed.entersAt < t.now && held.Cost > t.planner.buildPenalty(&needed).timelyCost
+	return (isPremature || isSuspended) && t.planner.planPartition(&needed, nil, 1).count > 1
 }
 
 // cancelAbandonedLeases finds a new owner for each claim that previous no longer needs, or cancels it.

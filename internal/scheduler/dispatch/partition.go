@@ -40,7 +40,12 @@ func (p *claimPlanner) computeMaxPartCount(first *cursor) int {
 			}
 		}
 	}
-	return min((workerCount+laterCount)/(otherCount+1), workerCount/2)
+	// Half of the workers remain for other work, unless a playhead waits for a segment that is as long as several.
+	maxShare := 0.5
+	if first.isBlocking() {
+		maxShare *= max(first.viewer.getDurationRatio(), 1)
+	}
+	return min((workerCount+laterCount)/(otherCount+1), int(maxShare*float64(workerCount)))
 }
 
 // findUnclaimedUnits returns the last unclaimed range of the cursor's segment if that is split, and otherwise all units.

@@ -83,10 +83,11 @@ func (q *workQueue) isInputBoundMustWork(queued *cursor) bool {
 // pushInputBoundClaims leaves the cursors for which it finds no worker in their queues.
 func (q *workQueue) pushInputBoundClaims() {
 	for _, queued := range q.inputBound {
-		if !q.isInputBoundMustWork(queued) || !queued.track.title.isSchedulable() {
-			continue
-		}
-		if target := q.pool.findInputBoundTarget(); target != nil {
+		for q.isInputBoundMustWork(queued) && queued.track.title.isSchedulable() {
+			target := q.pool.findInputBoundTarget()
+			if target == nil {
+				break
+			}
 			if reading := q.pool.selectCursorTarget(target, queued); reading.takesInputBoundClaim() {
 				target = reading
 			}

@@ -60,7 +60,7 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, planned 
 			break
 		}
 		if tier := first.viewer.findTier(index); tier == demand.TierCount || backpressure.IsBusy[tier] ||
-			!first.track.isUntried(index) || first.awaitsVideo(index) {
+			!first.track.isUntried(index) || first.awaitsVideo(index) || first.exceedsMustRead(tier) {
 			break
 		}
 		next := claim.Continuation{
@@ -79,6 +79,13 @@ func (p *claimPlanner) planContinuations(first *cursor, holder *worker, planned 
 		continuations = append(continuations, next)
 	}
 	return continuations
+}
+
+// exceedsMustRead reports whether a run from the cursor excludes a segment of tier. A job can read its whole run before its
+// first output. At a high bit rate, must work therefore includes no look-ahead, and its audio segments are read in parallel.
+func (c *cursor) exceedsMustRead(tier demand.Tier) bool {
+	return (tier != demand.Must || c.track.id.Kind() != segment.KindVideo) && c.viewer.findTier(c.index) == demand.Must &&
+		c.viewer.getWorkModel().MeanBytes > 2*segment.TypicalSourceBytes
 }
 
 // isWorthRestart reports whether a new claim should encode the segment of needed, which a run would finish after remaining.

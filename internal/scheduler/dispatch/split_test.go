@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/claim"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -69,6 +70,36 @@ func TestTheWorkerThatHasPrefetchedThePartsJoins(t *testing.T) {
 	require.Len(t, h.joins, 1)
 	require.Equal(t, []claim.PartLocation{{ID: parts[0].ID}, {ID: parts[1].ID}}, h.joins[0].Parts)
 	require.Equal(t, h.holders[parts[0].ID], h.holders[h.joins[0].ID])
+}
+
+func TestASeekSplitsLookAheadWorkThatHasJustStarted(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportPool(claim.IdleSlack)
+	seek := newDemand("a", 3, 1)
+	seek.SourceCosts, seek.Windows[0].End = buildSourceCosts(3, 8*time.Second), 4
+	early := seek
+	early.Position, early.Windows = -time.Minute, []demand.Window{{Tier: demand.Soon, Range: seek.Windows[0].Range}}
+	whole := requireClaims(t, "a:3", h.stateDemand(1, early))[0]
+	parts := h.stateDemand(2, seek)
+	require.Greater(t, len(parts), 1)
+	require.False(t, slices.ContainsFunc(parts, func(part claim.Claim) bool { return part.Part.IsWhole() }))
+	require.Equal(t, []claim.Truncation{{ID: whole.ID, End: 3}}, h.truncations)
+}
+
+func TestALongReplacementIsSplitOverAllWorkersOfASmallCluster(t *testing.T) {
+	for _, workerCount := range []int{2, 3, 4} {
+		h := newSerialHarness(dispatch.Config{})
+		for worker := range dispatch.WorkerID(workerCount) {
+			h.reportSlots(worker, claim.IdleSlack)
+		}
+		stated := newDemand("a", 4, 1)
+		stated.Tracks, stated.SegmentDuration, stated.Windows[0].End = []segment.Track{segment.TrackOriginal}, 8*time.Second, 5
+		parts := h.stateDemand(1, stated)
+		require.Len(t, parts, workerCount)
+		for _, part := range parts {
+			require.False(t, part.Part.IsWhole())
+		}
+	}
 }
 
 func TestWorkWithSlackIsNotSplit(t *testing.T) {

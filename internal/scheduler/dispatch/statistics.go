@@ -126,7 +126,7 @@ func (d *Dispatcher) ComputeMustLoad() float64 {
 		work += recent.mustWork
 	}
 	period := time.Duration(min(d.statistics.rotationCount, bucketCount-1))*bucketDuration + d.now - d.statistics.rotatedAt
-	slots := float64(work)/float64(max(period, bucketDuration)) + d.ledger.GetSums().Waiting[ledger.Workers]
+	slots := float64(work)/float64(max(period, demand.MustHorizon)) + d.ledger.GetSums().Waiting[ledger.Workers]
 	return slots / (float64(max(d.slotCount, 1)) - d.remuxSlots)
 }
 

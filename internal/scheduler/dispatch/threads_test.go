@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/scheduler/ledger"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // completeThreadedSteps reports count claims as a worker with spare cores does.
@@ -143,4 +145,17 @@ func TestOnlyOneOfTwoMultiCoreWorkersGetsAnExclusiveClaim(t *testing.T) {
 		require.NotEmpty(t, claims)
 		require.Equal(t, id == 1, claims[0].IsExclusive, "viewer %d", id)
 	}
+}
+
+func TestEachMustSegmentOfAudioAtAHighBitRateHasItsOwnWorker(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	h.reportPool(claim.IdleSlack)
+	stated := newDemand("a", 0, 1)
+	stated.Tracks = []segment.Track{segment.NewTrack(segment.KindAudio, 0)}
+	stated.SourceCosts = slices.Repeat(segment.SourceCosts{}.Append(segment.SourceCost{Bytes: 30 << 20}), 40)
+	holders := map[dispatch.WorkerID]int{}
+	for _, granted := range h.stateDemand(1, stated) {
+		holders[h.holders[granted.ID]] += granted.Segments.Len()
+	}
+	require.Equal(t, []int{1, 1, 1}, slices.Collect(maps.Values(holders)))
 }

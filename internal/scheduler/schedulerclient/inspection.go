@@ -27,9 +27,18 @@ type inspectionMethod func(
 	schedulerpb.InspectionServiceClient, context.Context, *schedulerpb.InspectionRequest, ...grpc.CallOption,
 ) (*schedulerpb.Document, error)
 
-// Explain returns the scheduling state of one segment.
+// Explain returns the scheduling state of one segment. If it is ready, its workers can be known only to an earlier owner.
 func (r *Router) Explain(ctx context.Context, key segment.Key) (explanation client.SegmentExplanation, err error) {
 	err = r.inspectOwner(ctx, schedulerpb.InspectionServiceClient.ExplainSegment, key, &explanation)
+	for _, other := range r.schedulers {
+		if explanation.State != client.StateReady || len(explanation.Workers) > 0 {
+			break
+		}
+		var earlier client.SegmentExplanation
+		if other.inspect(ctx, schedulerpb.InspectionServiceClient.ExplainSegment, key, &earlier) == nil {
+			explanation.Workers, explanation.StageMilliseconds = earlier.Workers, earlier.StageMilliseconds
+		}
+	}
 	return explanation, err
 }
 
@@ -122,7 +131,7 @@ func mergeStatus(parts []schedulerpb.SchedulerStatus) client.Status {
 		addByTier(&merged.QueueDepth, part.Status.QueueDepth)
 		merged.BusyTiers = append(merged.BusyTiers, part.Status.BusyTiers...)
 	}
-	merged.HotTitles, merged.MustWait = mergeViewers(parts)
+	addViewers(&merged, parts)
 	addDeferredSessions(&merged, mergeAudiences(parts))
 	merged.DamagedTitles = mergeDamagedTitles(merged.DamagedTitles)
 	slices.Sort(merged.BusyTiers)

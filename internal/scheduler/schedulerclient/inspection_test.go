@@ -1,7 +1,12 @@
 package schedulerclient
 
 import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +34,38 @@ func TestStatusNamesDigestsWhenViewersOfOriginalsWaitForTheStore(t *testing.T) {
 	require.Equal(t, client.LimitStore, status.AdmissionLimit)
 	require.Len(t, status.Faults, 1)
 	require.Regexp(t, "^70 sessions .*--original-digest-only", status.Faults[0].Detail)
+}
+
+// BenchmarkStatusOfALargeCluster measures a gateway's work for 3 schedulers, 800 workers and 50 gateways of 1,000 viewers.
+func BenchmarkStatusOfALargeCluster(b *testing.B) {
+	part, random := schedulerpb.SchedulerStatus{Audiences: map[string]schedulerpb.Audience{}}, rand.New(rand.NewPCG(1, 2))
+	for index := range 800 {
+		worker := client.Node{Name: fmt.Sprint("worker-", index), Role: "worker", Version: "15d1f199", IsHealthy: true, Slots: 1}
+		part.Status.Nodes = append(part.Status.Nodes, worker)
+	}
+	for index := range 50 {
+		audience := schedulerpb.Audience{ViewerCounts: map[string]int{}}
+		for title := range schedulerpb.ReportedTitleCount {
+			audience.ViewerCounts[fmt.Sprintf("Lectures~2Fcourse-%d~2Fweek-%d.mp4", index, title)] = 2
+		}
+		for sample := range 7500 {
+			wait := time.Duration(random.ExpFloat64() * float64(300*time.Millisecond))
+			if audience.Figures.RemuxWaits.AddRounded(wait); sample < 500 {
+				audience.Figures.Startups.AddRounded(wait)
+				audience.Figures.Seeks.AddRounded(wait)
+			}
+		}
+		part.Audiences[fmt.Sprint("gateway-", index)] = audience
+	}
+	part.SumAudiences()
+	encoded, err := json.Marshal(part)
+	require.NoError(b, err)
+	for b.Loop() {
+		parts := make([]schedulerpb.SchedulerStatus, 3)
+		for offset := range parts {
+			require.NoError(b, json.Unmarshal(encoded, &parts[offset]))
+		}
+		require.NoError(b, json.NewEncoder(io.Discard).Encode(mergeStatus(parts)))
+	}
+	b.ReportMetric(float64(len(encoded)), "bytes/scheduler")
 }

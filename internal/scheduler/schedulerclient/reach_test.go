@@ -29,3 +29,19 @@ func TestASchedulerYieldsToOneThatReachesItsWorkersAndMore(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkersOfASilentSchedulerAreDroppedWithoutAnotherChange(t *testing.T) {
+	var listed []string
+	router := &Router{config: Config{OnWorkers: func(addresses []string) { listed = addresses }}}
+	for _, address := range []string{"a", "b"} {
+		router.schedulers = append(router.schedulers,
+			&scheduler{router: router, availability: accepting, workerAddresses: map[string]bool{address: true}})
+	}
+	router.publishWorkersLocked(true)
+	require.Equal(t, []string{"a", "b"}, listed)
+	for _, silent := range router.schedulers {
+		silent.missedHeartbeats.Store(maxMissedHeartbeats + 1)
+		router.publishWorkersLocked(false)
+		require.Equal(t, []string{"b"}, listed, "the last list outlasts the schedulers")
+	}
+}

@@ -12,80 +12,64 @@ import (
 
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/histogram"
 )
-
-// reportedTitleCount exceeds hotTitleCount, because the gateways differ in their most watched titles.
-const reportedTitleCount = 5 * hotTitleCount
 
 // ExchangeReports sends audience and self to every scheduler, and keeps the departures in its answer. It returns
 // the peers of all answers, ignores failures, and is not safe for concurrent use with itself.
 func (r *Router) ExchangeReports(ctx context.Context, audience schedulerpb.Audience, self schedulerpb.Peer) []schedulerpb.Peer {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	hotTitles := listHotTitles(audience.ViewerCounts, reportedTitleCount)
-	audience.ViewerCounts = map[string]int{}
-	for _, title := range hotTitles {
-		audience.ViewerCounts[title.ID] = title.ViewerCount
-	}
+	audience.KeepHotTitles()
 	var group sync.WaitGroup
-	peers := make([][]schedulerpb.Peer, len(r.schedulers))
+	peers, gatewayNames := make([][]schedulerpb.Peer, len(r.schedulers)), make([][]string, len(r.schedulers))
 	for index, scheduler := range r.schedulers {
-		group.Go(func() { peers[index], _ = scheduler.exchangeReports(ctx, audience, self) })
+		group.Go(func() {
+			reply, _ := scheduler.exchangeReports(ctx, audience, self)
+			peers[index], gatewayNames[index] = reply.Peers, reply.GatewayNames
+		})
 	}
-	group.Wait()
+	if group.Wait(); r.config.OnGateways != nil {
+		r.config.OnGateways(r.config.GatewayName, slices.Concat(gatewayNames...))
+	}
 	return slices.Concat(peers...)
 }
 
 func (s *scheduler) exchangeReports(
 	ctx context.Context, audience schedulerpb.Audience, self schedulerpb.Peer,
-) ([]schedulerpb.Peer, error) {
+) (decoded schedulerpb.ReportReply, _ error) {
 	encoded, err := json.Marshal(schedulerpb.GatewayReport{
 		GatewayName: s.router.config.GatewayName, Audience: audience, Peer: self,
 		Departures: s.departures, DeparturesAge: time.Since(s.departuresReceivedAt),
 	})
 	if err != nil {
-		return nil, err
+		return decoded, err
 	}
 	reply, err := schedulerpb.NewInspectionServiceClient(s.connection).ExchangeReports(ctx, &schedulerpb.Document{Json: encoded})
 	if err != nil {
-		return nil, err
+		return decoded, err
 	}
-	var decoded schedulerpb.ReportReply
 	err = json.Unmarshal(reply.GetJson(), &decoded)
 	s.departures, s.departuresReceivedAt = decoded.Departures, time.Now()
-	return decoded.Peers, err
+	return decoded, err
 }
 
-// listHotTitles returns up to maxCount titles, highest count first. It sets no names.
-func listHotTitles(viewerCounts map[string]int, maxCount int) []client.HotTitle {
-	ids := slices.SortedFunc(maps.Keys(viewerCounts), func(left, right string) int {
-		return cmp.Or(viewerCounts[right]-viewerCounts[left], cmp.Compare(left, right))
-	})
-	titles := []client.HotTitle{}
-	for _, id := range ids[:min(len(ids), maxCount)] {
-		titles = append(titles, client.HotTitle{TitleSummary: client.TitleSummary{ID: id}, ViewerCount: viewerCounts[id]})
-	}
-	return titles
-}
-
-// mergeViewers combines the viewers of encodes with those of originals, whom every scheduler reports.
-func mergeViewers(parts []schedulerpb.SchedulerStatus) ([]client.HotTitle, client.Distribution) {
-	var waits histogram.Histogram
-	viewerCounts := map[string]int{}
+// addViewers combines the viewers of encodes with those of originals, from the scheduler that hears the most gateways.
+func addViewers(status *client.Status, parts []schedulerpb.SchedulerStatus) {
+	compareAudienceCounts := func(a, b schedulerpb.SchedulerStatus) int { return len(a.Audiences) - len(b.Audiences) }
+	reported := slices.MaxFunc(parts, compareAudienceCounts).Viewers
+	viewers, waits := schedulerpb.Audience{ViewerCounts: map[string]int{}}, reported.Figures.RemuxWaits
+	maps.Copy(viewers.ViewerCounts, reported.ViewerCounts)
 	for _, part := range parts {
 		waits.Merge(part.MustWaits)
 		for _, title := range part.Status.HotTitles {
-			viewerCounts[title.ID] += title.ViewerCount
+			viewers.ViewerCounts[title.ID] += title.ViewerCount
 		}
 	}
-	for _, audience := range mergeAudiences(parts) {
-		waits.Merge(audience.Waits)
-		for id, count := range audience.ViewerCounts {
-			viewerCounts[id] += count
-		}
+	status.MustWait, status.Experience, status.HotTitles = waits.Summarize(), reported.Figures.Summarize(), []client.HotTitle{}
+	for _, id := range viewers.SortTitles()[:min(len(viewers.ViewerCounts), hotTitleCount)] {
+		title := client.HotTitle{TitleSummary: client.TitleSummary{ID: id}, ViewerCount: viewers.ViewerCounts[id]}
+		status.HotTitles = append(status.HotTitles, title)
 	}
-	return listHotTitles(viewerCounts, hotTitleCount), waits.Summarize()
 }
 
 // mergeAudiences is keyed by the name of a gateway.

@@ -31,9 +31,11 @@ type Config struct {
 	// OnFailure receives each failed segment or probe, with an error that
 	// carries a problem.Code. It is called without any lock held.
 	OnFailure func(key segment.Key, err error)
-	// OnWorkers, if set, receives the addresses of the workers of all reachable schedulers, with duplicates. It
-	// must not block. It is not called when a scheduler fails, so the last list outlasts the schedulers.
+	// OnWorkers, if set, receives the addresses of the workers of all answering schedulers, with duplicates. It
+	// must not block. It is not called when the last scheduler fails, so the list outlasts the schedulers.
 	OnWorkers func(addresses []string)
+	// OnGateways, if set, receives GatewayName and the names of all gateways, with duplicates, from each ExchangeReports.
+	OnGateways func(ownName string, names []string)
 	// OnPlayingSessions, if set, receives the arguments of AnnounceSession on other gateways. It is called without any lock held.
 	OnPlayingSessions func(sessionIDs []uint64)
 	// GetAdmissionRate, if set, returns the sessions per second that all schedulers together may admit
@@ -254,11 +256,24 @@ func (r *Router) setAvailabilityLocked(changed *scheduler, state availability) {
 	}
 }
 
-func (r *Router) listWorkersLocked() (addresses []string) {
+// publishWorkersLocked calls OnWorkers if hasChanges, or if a scheduler has become silent or has resumed. The longer timeout
+// of a congested scheduler does not apply, because one in a lost zone would keep the workers of that zone listed.
+func (r *Router) publishWorkersLocked(hasChanges bool) {
+	hasOtherListers := false
 	for _, scheduler := range r.schedulers {
-		if scheduler.availability != unreachable {
+		listsWorkers := scheduler.availability != unreachable && scheduler.missedHeartbeats.Load() <= maxMissedHeartbeats
+		hasOtherListers, scheduler.listsWorkers = hasOtherListers || listsWorkers != scheduler.listsWorkers, listsWorkers
+	}
+	if !hasChanges && !hasOtherListers || r.config.OnWorkers == nil {
+		return
+	}
+	var addresses []string
+	for _, scheduler := range r.schedulers {
+		if scheduler.listsWorkers {
 			addresses = slices.AppendSeq(addresses, maps.Keys(scheduler.workerAddresses))
 		}
 	}
-	return addresses
+	if hasChanges || len(addresses) > 0 {
+		r.config.OnWorkers(addresses)
+	}
 }

@@ -72,6 +72,8 @@ type scheduler struct {
 	roundTrip, minRoundTrip time.Duration
 	isSaturated             bool
 	congestedAt             time.Time
+	// listsWorkers means that workerAddresses counts for Config.OnWorkers.
+	listsWorkers bool
 	// reachFault is set while the scheduler reaches too few slots. It last reached enough at fullReachAt.
 	reachFault  string
 	fullReachAt time.Time
@@ -278,7 +280,5 @@ func (s *scheduler) applyState(state *schedulerpb.SchedulerState) {
 			delete(s.workerAddresses, address)
 		}
 	}
-	if len(state.GetWorkerChanges()) > 0 && s.router.config.OnWorkers != nil {
-		s.router.config.OnWorkers(s.router.listWorkersLocked())
-	}
+	s.router.publishWorkersLocked(len(state.GetWorkerChanges()) > 0)
 }

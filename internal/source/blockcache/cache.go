@@ -49,8 +49,9 @@ type entry struct {
 	isLoaded chan struct{}
 	data     []byte
 	err      error
-	// usedAt is guarded by Cache.mutex.
-	usedAt time.Time
+	// usedAt and isRemoved are guarded by Cache.mutex.
+	usedAt    time.Time
+	isRemoved bool
 	// isTail marks the copy of the end of a transient load.
 	isTail bool
 	// referenceCount counts the cache, the load and each read in progress.
@@ -104,6 +105,7 @@ func New(maxBytes, readAheadBytes int64) *Cache {
 		for ; key.start < removed.End; key.start += BlockBytes {
 			delete(cache.entryByBlock, key)
 		}
+		removed.isRemoved = true
 		removed.releaseReference()
 	})
 	return cache
@@ -136,12 +138,15 @@ type contentView struct {
 
 // ReadAt reads content as source.File does. Equal contentIDs must mean equal content.
 func (c *Cache) ReadAt(ctx context.Context, contentID string, content Content, buffer []byte, offset int64) (int, error) {
-	view, count := contentView{c, c, contentID, content, time.Now()}, 0
+	view, count := contentView{Cache: c, shared: c, contentID: contentID, content: content}, 0
 	if offset < 0 {
 		return 0, fmt.Errorf("read offset %d is negative", offset)
 	} else if private, isPrivate := ctx.Value(privateCacheKey{}).(*Cache); isPrivate {
-		view.Cache = private
+		if view.Cache = private; private.copyFromLatest(contentID, buffer, offset) {
+			return len(buffer), nil
+		}
 	}
+	view.readTime = time.Now()
 	for position := offset; position < content.Size(); position = offset + int64(count) {
 		loading := view.startLoads(ctx, source.Range{Start: position, End: offset + int64(len(buffer))})
 		copied, err := loading.copyAndRelease(ctx, buffer[count:], position)
@@ -176,6 +181,10 @@ func (v contentView) startLoads(ctx context.Context, read source.Range) (first *
 		}
 	} else if source.IsDeferrable(ctx) { // A seek cancels the rest of a look-ahead run.
 		aheadBytes = min(aheadBytes, source.GetReadAheadLimit(ctx))
+	}
+	// A gap in the plan counts as one small load, or the audio between large frames would take a round trip for each few packets.
+	for index := 1; aheadBytes > 0 && index < len(ranges) && ranges[index-1].End < read.End+aheadBytes; index++ {
+		aheadBytes += max(ranges[index].Start-ranges[index-1].End-minLoadBytes, 0)
 	}
 	// The read-ahead advances in whole loads.
 	aheadEnd := max(read.End, (read.End+aheadBytes)/maxLoadBytes*maxLoadBytes, read.Start+1)

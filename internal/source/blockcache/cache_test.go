@@ -93,6 +93,18 @@ func TestPlanLoadsOnlyItsRangesInOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestReadAheadOfASparsePlanCountsItsRangesInsteadOfItsGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, plan := newRemoteFile(), source.ReadPlan{}
+		for offset := int64(0); offset < 16<<20; offset += 1 << 20 {
+			plan = append(plan, source.Range{Start: offset, End: offset + 8000})
+		}
+		source.SetReadPlan(source.NewReader(t.Context(), file), plan)
+		time.Sleep(2 * file.latency)
+		require.EqualValues(t, len(plan)*BlockBytes, file.loadedBytes.Load())
+	})
+}
+
 func TestDeferrablePlanStaysWithinTheReadAheadLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file := newRemoteFile()

@@ -46,21 +46,39 @@ func WithTransientCache(ctx context.Context) (_ context.Context, release func())
 	return context.WithValue(ctx, privateCacheKey{}, cache), func() {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
-		if state := cache.transient; state.last != nil && state.view.findEntryLocked(state.last.Start) == state.last {
-			state.shareTail()
+		if cache.findLoadedLocked() != nil {
+			cache.transient.shareTail()
 		}
 		*cache.transient = transientState{}
 		cache.entries.RemoveOldest(func(*entry) bool { return true })
 	}
 }
 
-// shareTail replaces usedTail by the end of last, if that is loaded.
-func (s *transientState) shareTail() {
-	select {
-	case <-s.last.isLoaded:
-	default:
-		return
+// findLoadedLocked returns transientState.last if that is loaded and still cached, and otherwise nil.
+func (c *Cache) findLoadedLocked() *entry {
+	if state := c.transient; state != nil && state.last != nil {
+		select {
+		case <-state.last.isLoaded:
+			if state.last.err == nil && !state.last.isRemoved {
+				return state.last
+			}
+		default:
+		}
 	}
+	return nil
+}
+
+// copyFromLatest fills buffer if transientState.last holds all of it. A remux reads hundreds of packets from that one load.
+func (c *Cache) copyFromLatest(contentID string, buffer []byte, offset int64) (isCopied bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := c.findLoadedLocked()
+	return last != nil && c.transient.view.contentID == contentID && len(buffer) > 0 && offset >= last.Start &&
+		offset+int64(len(buffer)) <= last.End && copy(buffer, last.data[offset-last.Start:]) > 0
+}
+
+// shareTail replaces usedTail by the end of last, which is loaded.
+func (s *transientState) shareTail() {
 	view, start := s.view, s.last.LocatePiece(s.last.End-max(s.last.Length()/tailDivisor, 1), BlockBytes).Start
 	view.Cache = view.shared
 	view.mutex.Lock()
@@ -68,7 +86,7 @@ func (s *transientState) shareTail() {
 	if s.usedTail != nil && view.findEntryLocked(s.usedTail.Start) == s.usedTail {
 		view.entries.Remove(blockKey{view.contentID, s.usedTail.Start})
 	}
-	if s.last.err == nil && view.findEntryLocked(start) == nil {
+	if view.findEntryLocked(start) == nil {
 		tail := view.addEntryLocked(start, s.last.End, 1)
 		tail.data, tail.isTail = bufferpool.Get(int(tail.Length())), true
 		copy(tail.data, s.last.data[start-s.last.Start:])

@@ -30,6 +30,9 @@ const (
 // deleteAbortedPacks deletes this node's share of the packs of purged titles and of failed moves.
 func (t *Tier) deleteAbortedPacks(ctx context.Context) (err error) {
 	defer func() { recordResult(&t.deletionFailure, err) }()
+	if t.index.GetState().ColdTier.PendingCount == 0 {
+		return nil // The scan would step over the deleted record of each recent pack.
+	}
 	var deletions errgroup.Group
 	deletions.SetLimit(maxConcurrentDeletions)
 	for pending, err := range t.index.ScanPendingPacks() {

@@ -120,13 +120,10 @@ func (c *locationChecker) compareLocations(ctx context.Context) error {
 
 // hasMajorityAtNewLocation reports whether most members have a location at which they have never shared the tier.
 func (t *Tier) hasMajorityAtNewLocation() bool {
-	var nodes model.NodeSet
-	for _, member := range t.Pool.GetMembers() {
-		if state := member.GetReachableState().GetColdTier(); state != nil && !state.ExpectsMarker {
-			nodes |= model.NewNodeSet(member.ID)
-		}
-	}
-	return nodes.HasMajorityOf(t.index.GetState().GetMemberSet())
+	return transport.SelectNodes(t.Pool.GetMembers(), func(member transport.Member) bool {
+		state := member.GetReachableState().GetColdTier()
+		return state != nil && !state.ExpectsMarker
+	}).HasMajorityOf(t.index.GetState().GetMemberSet())
 }
 
 // isNeverShared reports whether the tier has no packs, and a majority neither reaches it nor has shared it before.
@@ -139,13 +136,10 @@ func (t *Tier) isNeverShared() bool {
 
 // isConfiguredOnMinority reports whether most members run without a cold tier.
 func (t *Tier) isConfiguredOnMinority() bool {
-	var unconfigured model.NodeSet
-	for _, member := range t.Pool.GetMembers() {
-		if state := member.GetReachableState(); state != nil && state.ColdTier == nil {
-			unconfigured |= model.NewNodeSet(member.ID)
-		}
-	}
-	return unconfigured.HasMajorityOf(t.index.GetState().GetMemberSet())
+	return transport.SelectNodes(t.Pool.GetMembers(), func(member transport.Member) bool {
+		state := member.GetReachableState()
+		return state != nil && state.ColdTier == nil
+	}).HasMajorityOf(t.index.GetState().GetMemberSet())
 }
 
 // formatLocationRecord gives all spellings of one path the same record.

@@ -52,6 +52,9 @@ const (
 	maxWatchTimeChange = time.Minute
 )
 
+// errSuperseded ends the upload of a pack that can no longer commit.
+var errSuperseded = errors.New("another move or a purge has removed an entry of the pack")
+
 // mover is the state of the goroutine that starts moves.
 type mover struct {
 	*Tier
@@ -64,6 +67,7 @@ type mover struct {
 	// moveLimit is the number of concurrent moves, since moveLimitTime.
 	moveLimit     int
 	moveLimitTime time.Time
+	throttle      moveThrottle
 }
 
 func newMover(tier *Tier) *mover {
@@ -173,9 +177,9 @@ func (m *mover) moveTitles(ctx context.Context, candidates iter.Seq2[candidate, 
 			return err
 		}
 		for _, packed := range splitEntries(entries, packBytes, packTableBytes) {
-			weight := int64(1)
+			weight := int64(m.throttle.updateWeight(m.moveLimit, m.shouldYieldToCommits))
 			if slices.ContainsFunc(packed, model.Entry.HasShards) {
-				weight = valuePackFactor
+				weight = max(weight, valuePackFactor)
 			}
 			if permits.Acquire(ctx, weight) != nil || !m.isReachable() || !isNeeded() || m.canRaiseMoveLimit() {
 				return nil
@@ -277,7 +281,7 @@ func (t *Tier) storePack(ctx context.Context, state *model.State, pack packUploa
 			t.metrics.movedBytes.Add(float64(pack.Size))
 			return nil
 		}
-	} else {
+	} else if !errors.Is(err, errSuperseded) {
 		t.metrics.moveFailures.Inc()
 	}
 	// Only the end of ctx leaves the outcome of a commit unknown. While this node was paused,
@@ -286,6 +290,9 @@ func (t *Tier) storePack(ctx context.Context, state *model.State, pack packUploa
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkTimeout)
 		defer cancel()
 		_ = t.deleteObjects(ctx, pack.PackName, false)
+	}
+	if errors.Is(err, errSuperseded) {
+		return nil
 	}
 	return err
 }
@@ -319,7 +326,7 @@ func (t *Tier) uploadPack(ctx context.Context, pack packUpload, tierID uint64) e
 		_ = writer.CloseWithError(err)
 	}()
 	name := t.formatPackName(pack.PackName)
-	err := putVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(pack.encodedTable), reader), int64(pack.Size))
+	err := PutVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(pack.encodedTable), reader), int64(pack.Size))
 	_ = reader.Close()
 	if writeError := <-writeResult; writeError != nil && !errors.Is(writeError, io.ErrClosedPipe) {
 		return writeError // The store nodes have failed, and not the tier.
@@ -331,8 +338,8 @@ func (t *Tier) uploadPack(ctx context.Context, pack packUpload, tierID uint64) e
 	return cmp.Or(err, t.checkMarker(ctx, tierID))
 }
 
-// putVerifiedObject is objectstore.Store.Put, and then reads the whole object back.
-func putVerifiedObject(ctx context.Context, objects objectstore.Store, name string, content io.Reader, size int64) error {
+// PutVerifiedObject is objectstore.Store.Put, and then reads the whole object back.
+func PutVerifiedObject(ctx context.Context, objects objectstore.Store, name string, content io.Reader, size int64) error {
 	uploaded := sha256.New()
 	if err := objects.Put(ctx, name, io.TeeReader(content, uploaded), size); err != nil {
 		return err
@@ -383,12 +390,9 @@ func (t *Tier) writeObjects(ctx context.Context, writer io.Writer, entries []mod
 // choosePriority returns the priority of moves on the nodes' outbound links. Viewers' reads can leave
 // repairs nothing there, so moves compete with those once most nodes refuse work for lack of space.
 func (t *Tier) choosePriority() storepb.Priority {
-	var nearlyFull model.NodeSet
-	for _, member := range t.Pool.GetMembers() {
-		if member.GetReachableState().GetDiskLevel() != storepb.DiskLevel_DISK_NORMAL {
-			nearlyFull |= model.NewNodeSet(member.ID)
-		}
-	}
+	nearlyFull := transport.SelectNodes(t.Pool.GetMembers(), func(member transport.Member) bool {
+		return member.GetReachableState().GetDiskLevel() != storepb.DiskLevel_DISK_NORMAL
+	})
 	if nearlyFull.HasMajorityOf(t.Pool.GetView().Reachable) {
 		return storepb.Priority_URGENT
 	}
@@ -422,8 +426,16 @@ func (t *Tier) readShards(ctx context.Context, entry model.Entry) ([]byte, error
 		if err == nil {
 			return data, nil
 		}
-		current, _ := t.index.Lookup(entry.Key)
-		if current.Pack != nil || current.Revision <= entry.Revision {
+		// The holders may have applied the command that freed the shards before this node.
+		barrierContext, cancel := context.WithTimeout(ctx, readTimeout)
+		_, barrierError := t.Consensus.Propose(barrierContext)
+		if cancel(); barrierError != nil {
+			return nil, fmt.Errorf("confirm the placement of %s after a failed read: %w", entry.Key, barrierError)
+		}
+		current, lookupError := t.index.Lookup(entry.Key)
+		if current.Pack != nil || errors.Is(lookupError, model.ErrRetired) {
+			return nil, errSuperseded
+		} else if current.Revision <= entry.Revision {
 			return nil, err
 		}
 		entry = current // A repair has replaced the shards.

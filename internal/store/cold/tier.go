@@ -82,6 +82,9 @@ type Tier struct {
 	tables          *otter.Cache[model.Pack, *table]
 	concurrentReads *semaphore.Weighted
 	metrics         metrics
+	// markerGate protects foundMarker.
+	markerGate  *semaphore.Weighted
+	foundMarker markerCheck
 
 	reachability atomic.Pointer[reachability]
 	// uploadFailure and deletionFailure are the errors of the latest attempts, or nil.
@@ -98,6 +101,12 @@ type Tier struct {
 	movingPacks sync.Map
 	// keptPacks is the set of the model.PackName values for which model.KeptPackMessage was logged.
 	keptPacks sync.Map
+}
+
+// markerCheck is a request that has found the marker of tierID.
+type markerCheck struct {
+	tierID    uint64
+	startTime time.Time
 }
 
 // reachability is a context that is cancelled, with the cause, when a check of the marker fails.
@@ -150,7 +159,7 @@ func New(config Config) (*Tier, error) {
 	})
 	t := &Tier{
 		Config: config, index: config.Consensus.GetIndex(), objects: objects, tables: newTableCache(),
-		concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+		concurrentReads: semaphore.NewWeighted(maxConcurrentReads), markerGate: semaphore.NewWeighted(1),
 	}
 	if t.reachability.Store(newReachability(0)); config.Location == "" {
 		t.reachability.Load().cancel(errNotConfigured)
@@ -191,15 +200,9 @@ func (t *Tier) Run(ctx context.Context) {
 
 // runRounds calls runRound while the node can commit.
 func (t *Tier) runRounds(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
-	for backoff := wait.NewBackoff(pollInterval, maxRetryDelay); backoff.Sleep(ctx) == nil; {
-		if t.Consensus.GetStatus().Reason != "" {
-			backoff.Reset()
-		} else if err := runRound(ctx); err == nil {
-			backoff.Reset()
-		} else if ctx.Err() == nil {
-			t.Logger.Warn(failureMessage, "error", err)
-		}
-	}
+	canCommit := func() bool { return t.Consensus.GetStatus().Reason == "" }
+	wait.NewBackoff(pollInterval, maxRetryDelay).RunRounds(ctx, canCommit, runRound,
+		func(err error) { t.Logger.Warn(failureMessage, "error", err) })
 }
 
 func (t *Tier) runChecks(ctx context.Context) {
@@ -212,7 +215,7 @@ func (t *Tier) runChecks(ctx context.Context) {
 		current := t.reachability.Load()
 		// A file system call ignores its context.
 		timer := time.AfterFunc(checkTimeout, func() { current.cancel(fmt.Errorf("it has not answered within %s", checkTimeout)) })
-		err := t.checkMarker(ctx, tierID)
+		err := t.statMarker(ctx, tierID)
 		timer.Stop()
 		if err != nil || current.Err() != nil || current.tierID != tierID {
 			next := newReachability(tierID)
@@ -227,8 +230,26 @@ func (t *Tier) runChecks(ctx context.Context) {
 	}
 }
 
-// checkMarker fails unless Config.Location holds the tier with tierID.
+// checkMarker is statMarker, but concurrent calls share a successful request that has started after all of them.
 func (t *Tier) checkMarker(ctx context.Context, tierID uint64) error {
+	callTime := time.Now()
+	if err := t.markerGate.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer t.markerGate.Release(1)
+	if t.foundMarker.tierID == tierID && t.foundMarker.startTime.After(callTime) {
+		return nil
+	}
+	check := markerCheck{tierID: tierID, startTime: time.Now()}
+	err := t.statMarker(ctx, tierID)
+	if err == nil {
+		t.foundMarker = check
+	}
+	return err
+}
+
+// statMarker fails unless Config.Location holds the tier with tierID.
+func (t *Tier) statMarker(ctx context.Context, tierID uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	_, err := t.objects.Stat(ctx, t.formatMarkerName(tierID))

@@ -115,6 +115,8 @@ func (c *Client) Get(ctx context.Context, key segment.Key) (Object, error) {
 func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 	// A timeout on the wait for grants would discard the shards that have arrived, just when the links are full.
 	var retryDeadline time.Time
+	// isLossConfirmed means that a lookup after a read with ErrDestroyed has returned the same placement.
+	var isLossConfirmed bool
 	backoff := wait.NewBackoff(minRetryDelay, maxRetryDelay)
 	// A failure with a current placement may be due to this client's own links, so later attempts request a relay.
 	for operation := storepb.Operation_REFRESH; ; operation = storepb.Operation_RELAY {
@@ -125,6 +127,10 @@ func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 		if err == nil {
 			return c.openObject(entry, data)
 		}
+		isDestroyed, revision := errors.Is(err, model.ErrDestroyed), entry.Revision
+		if isDestroyed && !isLossConfirmed {
+			err = fmt.Errorf("the shards of revision %d of %s are gone, and may have moved", revision, entry.Key)
+		}
 		if operation != storepb.Operation_RELAY {
 			retryDeadline = time.Now().Add(readTimeout)
 		} else if backoff.Sleep(ctx) != nil || time.Now().After(retryDeadline) {
@@ -134,6 +140,7 @@ func (c *Client) Read(ctx context.Context, entry model.Entry) (Object, error) {
 		if entry, data, refreshError = c.lookupEntry(ctx, entry.Key, operation); refreshError != nil {
 			return Object{}, fmt.Errorf("%w: %w", err, refreshError)
 		}
+		isLossConfirmed = isDestroyed && entry.Revision == revision
 		if len(data) > 0 && segment.ComputeDigest(data) == entry.Digest {
 			return c.openObject(entry, data)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/bufferpool"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/data/upload"
 	"github.com/dimora/playhead/internal/store/model"
@@ -64,7 +65,9 @@ func (c *Client) PublishContent(
 	if content.IsDeferrable {
 		p.object.Priority = storepb.Priority_DEFERRABLE
 	}
-	winner, err = p.retryAttempts(ctx)
+	if winner, err = p.retryAttempts(ctx); content.IsSealed && p.isDataUnused {
+		defer bufferpool.Put(data)
+	}
 	if winner.Revision > 0 {
 		// A recode between two attempts has replaced the upload ID.
 		return winner, winner.Digest == segment.ComputeDigest(data), nil
@@ -82,6 +85,9 @@ type publication struct {
 	upload        *upload.Upload
 	processIDs    [model.MaxNodeCount + 1]uint64
 	hasEpochEnded bool
+	// isDataUnused means that the only attempt has a receipt for each of its writes, and has computed the digest.
+	isDataUnused bool
+	attemptCount int
 	// attemptCounts, indexed by node ID, counts the attempts that ended at each coordinator.
 	attemptCounts [model.MaxNodeCount + 1]int
 }
@@ -96,6 +102,7 @@ func (p *publication) retryAttempts(ctx context.Context) (model.Entry, error) {
 	}
 	var lastFailure *storepb.Response
 	for backoff := wait.NewBackoff(minResendDelay, maxResendDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
+		p.attemptCount, p.isDataUnused = p.attemptCount+1, false
 		switch response := sendAttempt(ctx); {
 		case p.hasEpochEnded:
 			return model.Entry{}, ErrEpochEnded
@@ -203,6 +210,7 @@ func (p *publication) writeAndCommit(ctx context.Context) *storepb.Response {
 
 func (p *publication) commitUpload(ctx context.Context, written model.Upload) *storepb.Response {
 	digest := p.getDigest()
+	p.isDataUnused = p.attemptCount == 1 && !p.upload.MayBeSending()
 	commit := written.AppendTo(digest[:])
 	response := p.pool.CallCoordinator(ctx, p.listCommitters, func(member transport.Member) *storepb.Request {
 		request := p.newRequest(storepb.Operation_COMMIT)

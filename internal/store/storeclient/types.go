@@ -20,7 +20,7 @@ type Object struct {
 
 // Sealer encrypts objects of encrypted titles before they leave the process.
 type Sealer interface {
-	// Seal returns ciphertext bound to key, under a fresh random nonce.
+	// Seal returns ciphertext bound to key, under a fresh random nonce. The caller owns its memory.
 	Seal(key segment.Key, plaintext []byte) ([]byte, error)
 	// Open reverses Seal.
 	Open(key segment.Key, ciphertext []byte) ([]byte, error)

@@ -85,6 +85,10 @@ func (p *Pool) updateViewLocked(members []Member) {
 	if len(votes) > 0 {
 		view.Availability = model.CombineVotes(votes)
 	}
+	// After an outage the nodes answer one by one. The first few can include a node, but are no majority for leaving it out.
+	if 2*len(votes) <= len(members) && p.config.Local == nil {
+		view.Live, view.Slow = view.Live|previous.Live, view.Slow&previous.Slow
+	}
 	if p.config.Local != nil {
 		view.Live = model.NodeSet(p.config.Local.GetState().GetLiveNodes())
 	}

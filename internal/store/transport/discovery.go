@@ -25,17 +25,21 @@ var errNoNode = errors.New("no store node is reachable")
 // with the most specific cause, if any, and that cause as an error.
 func (p *Pool) FindWritableNode() (Member, error) {
 	var blocked Member
+	hasStream := false
 	var blockedState *storepb.NodeState
 	for _, member := range p.GetMembers() {
 		switch state := member.GetReachableState(); {
 		case state == nil:
+			hasStream = hasStream || member.GetState() != nil
 		case state.WaitingFor == "":
 			return member, nil
 		case blockedState == nil || state.Blocker >= blockedState.Blocker:
 			blocked, blockedState = member, state
 		}
 	}
-	if blockedState == nil {
+	if blockedState == nil && hasStream {
+		return Member{}, fmt.Errorf("%w: their heartbeats are overdue", errNoNode)
+	} else if blockedState == nil {
 		return Member{}, fmt.Errorf("%w: %s", errNoNode, p.DescribeLastFailure())
 	}
 	return blocked, &BlockedError{Node: blocked.ID, Blocker: blockedState.Blocker, Reason: blockedState.WaitingFor}
@@ -73,4 +77,24 @@ func (p *Pool) WaitForMembers(ctx context.Context) ([]Member, error) {
 		return nil, fmt.Errorf("%w at %s: %s", errNoNode, strings.Join(p.config.Addresses, ", "), p.DescribeLastFailure())
 	}
 	return members, nil
+}
+
+// WaitForNonMembers returns the reachable nodes at configured addresses that are not yet, or no longer, members.
+// It blocks only while a new pool waits for its first heartbeats.
+func (p *Pool) WaitForNonMembers(ctx context.Context) (nodes []Member, _ error) {
+	isUnreachable := func(address string) bool { return !p.IsReachable(address) }
+	for time.Since(p.creationTime) < connectTimeout && slices.ContainsFunc(p.config.Addresses, isUnreachable) {
+		if err := wait.Sleep(ctx, connectPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := p.GetMembership().GetMemberSet()
+	for connection, state := range p.collectStatesLocked() {
+		if id := model.NodeID(state.Id); !known.Contains(id) && connection.GetReachableState() != nil {
+			nodes, known = append(nodes, Member{ID: id, Connection: connection}), known|model.NewNodeSet(id)
+		}
+	}
+	return nodes, nil
 }

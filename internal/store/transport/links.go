@@ -18,11 +18,18 @@ func FindReporters(
 }
 
 // FindDownNodes returns the members that no reachable member reports as reachable.
-func FindDownNodes(members []Member) (down model.NodeSet) {
+func FindDownNodes(members []Member) model.NodeSet {
+	return SelectNodes(members, func(member Member) bool {
+		return len(FindReporters(members, member.ID, (*storepb.NodeState).GetReachableNodes)) == 0
+	})
+}
+
+// SelectNodes returns the IDs of those of members for which isSelected returns true.
+func SelectNodes(members []Member, isSelected func(Member) bool) (nodes model.NodeSet) {
 	for _, member := range members {
-		if len(FindReporters(members, member.ID, (*storepb.NodeState).GetReachableNodes)) == 0 {
-			down |= model.NewNodeSet(member.ID)
+		if isSelected(member) {
+			nodes |= model.NewNodeSet(member.ID)
 		}
 	}
-	return down
+	return nodes
 }

@@ -84,7 +84,13 @@ func (s *Server) GetStatistics() *LinkStatistics { return s.statistics.Load() }
 // publishes. So clients need not poll a store that is in trouble. The other store nodes get every load.
 func (s *Server) AnnounceState() {
 	s.stateRefreshes.Notify()
-	if summary := summarizeState(s.handler.GetState()); summary != s.lastSummary {
+	state := s.handler.GetState()
+	summary := summarizeState(state)
+	// The queue of a slow node makes it silent several times a second. That redirects nothing while enough others are available.
+	if vote := &summary.availability; 2*vote.GetAvailable().Len() > len(state.GetMembers()) {
+		vote.Live |= vote.Slow
+	}
+	if summary != s.lastSummary {
 		s.lastSummary = summary
 		s.stateChanges.Notify()
 	}

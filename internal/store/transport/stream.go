@@ -187,7 +187,7 @@ func (s *clientStream) setSilent(isSilent bool) {
 func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 	// The random phase spreads the heartbeats of workers that started together.
 	for tick := s.pool.heartbeatPhase; ; tick++ {
-		if err := waitForTick(ctx); err != nil {
+		if _, err := wait.SleepUntilTick(ctx, TickInterval); err != nil {
 			return err
 		}
 		ticks := s.unansweredTicks.Load()
@@ -205,10 +205,4 @@ func (s *clientStream) monitorHeartbeats(ctx context.Context) error {
 			s.requestHeartbeat()
 		}
 	}
-}
-
-// waitForTick waits for the next multiple of TickInterval.
-// All callers in a process wake together, which interrupts an encode only once.
-func waitForTick(ctx context.Context) error {
-	return wait.Sleep(ctx, TickInterval-time.Duration(time.Now().Nanosecond())%TickInterval)
 }

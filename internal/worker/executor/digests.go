@@ -24,13 +24,18 @@ const (
 type digestStore struct {
 	*Executor
 	title segment.TitleRef
-	// isProbe defers offers, so that a version whose probe fails stores nothing.
-	isProbe bool
+	// track is that of the task.
+	track segment.Track
 }
 
 func (s digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
 	load := func(ctx context.Context, key cacheKey) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), digestLoadTimeout)
+		timeout := digestLoadTimeout
+		if s.track.IsCopied() {
+			// A remux needs the store for its commit anyway. Whole chunks would multiply its cost when a node is already slow.
+			timeout = sharedReadTimeout
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
 		object, err := s.config.Store.Get(ctx, key.Key)
 		return object.Data, err
@@ -57,7 +62,8 @@ func (s digestStore) SaveRecord(ctx context.Context, number uint32, record []byt
 }
 
 func (s digestStore) OfferRecord(number uint32, record []byte) bool {
-	if s.isProbe || !s.digestOffers.TryAcquire(1) {
+	// A version whose probe fails stores nothing.
+	if s.track == segment.TrackManifest || !s.digestOffers.TryAcquire(1) {
 		return false
 	}
 	go func() {

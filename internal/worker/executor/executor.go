@@ -194,7 +194,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	if err != nil {
 		return problem.Errorf(problem.TitleNotFound, "%w", err)
 	}
-	task.monitor, task.usedProbe = newInputMonitor(task.OnBlocked), &atomic.Pointer[usedProbe]{}
+	task.monitor, task.usedProbe = cmp.Or(task.monitor, newInputMonitor(task.OnBlocked)), &atomic.Pointer[usedProbe]{}
 	e.startIndexPrefetch(ctx, task, name)
 	file, err := monitorRead(task.monitor, func() (source.File, error) {
 		return e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
@@ -204,7 +204,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	}
 	defer file.Close()
 	task.file = e.guard.TrackFile(title, file)
-	ctx = sealed.WithDigestStore(ctx, digestStore{e, title, task.Track == segment.TrackManifest})
+	ctx = sealed.WithDigestStore(ctx, digestStore{e, title, task.Track})
 	if task.Tier == demand.Background {
 		ctx = source.MarkBackground(ctx)
 	}

@@ -135,24 +135,30 @@ func TestOnlySlowReadsBlockATask(t *testing.T) {
 }
 
 func TestRemuxesAreBoundedByTheMemoryLimit(t *testing.T) {
-	store := &blockingStore{unblocked: make(chan struct{})}
-	remuxer := &countingRemuxer{}
-	executor := New(Config{
-		Catalog: fake.Catalog{HasOriginals: true}, Profile: testProfile, Store: store, Encoder: remuxer, MemoryLimit: 64 << 20,
-	})
-	defer executor.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-	defer cancel()
-	var calls sync.WaitGroup
-	for index := range uint32(20) {
-		request := &workerpb.RemuxRequest{
-			Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), Index: index,
+	synctest.Test(t, func(t *testing.T) {
+		store := &blockingStore{unblocked: make(chan struct{})}
+		remuxer := &countingRemuxer{}
+		executor := New(Config{
+			Catalog: fake.Catalog{HasOriginals: true}, Profile: testProfile, Store: store, Encoder: remuxer, MemoryLimit: 64 << 20,
+		})
+		defer executor.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		for index := range uint32(20) {
+			request := &workerpb.RemuxRequest{
+				Title: schedulerpb.EncodeTitleRef(testTitle), Track: uint32(segment.TrackOriginal), Index: index,
+			}
+			calls.Go(func() { _, _ = executor.Remux(ctx, request, nil) })
 		}
-		calls.Go(func() { _, _ = executor.Remux(ctx, request, nil) })
-	}
-	calls.Wait()
-	require.Positive(t, remuxer.byteCount.Load())
-	require.LessOrEqual(t, 3*remuxer.byteCount.Load(), int64(8<<20))
+		time.Sleep(300 * time.Millisecond)
+		synctest.Wait()
+		// A cancelled call frees its memory for a call that the cancellation has not reached yet.
+		heldBytes := remuxer.byteCount.Load()
+		cancel()
+		calls.Wait()
+		require.Positive(t, heldBytes)
+		require.LessOrEqual(t, 3*heldBytes, int64(8<<20))
+	})
 }
 
 type countingRemuxer struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/stage"
 )
 
 // minBlockedTime is the duration from which a read is taken to wait for I/O. Cache hits take less.
@@ -34,6 +35,17 @@ func newInputMonitor(onBlocked func(isBlocked bool)) *inputMonitor {
 	return monitor
 }
 
+// newRemuxMonitor returns a monitor without a timer, which counts all the time of reads as stage.RemuxRead.
+func newRemuxMonitor(trace *stage.Trace) *inputMonitor {
+	return &inputMonitor{onBlocked: func(isBlocked bool) {
+		if isBlocked {
+			trace.ReplaceStage(stage.Remux, stage.RemuxRead)
+		} else {
+			trace.ReplaceStage(stage.RemuxRead, stage.Remux)
+		}
+	}}
+}
+
 // addReads changes the number of reads in progress.
 func (m *inputMonitor) addReads(count int) {
 	if m == nil {
@@ -41,11 +53,13 @@ func (m *inputMonitor) addReads(count int) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	switch m.readCount += count; m.readCount {
-	case 0:
+	switch m.readCount += count; {
+	case m.timer == nil:
+		m.reportStateLocked()
+	case m.readCount == 0:
 		m.timer.Stop()
 		m.reportStateLocked()
-	case count:
+	case m.readCount == count:
 		m.timer.Reset(minBlockedTime)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -31,9 +32,11 @@ func (e *Executor) Remux(
 	title, response := request.GetTitle().Decode(), &workerpb.RemuxResponse{}
 	key := title.Key(segment.Track(request.GetTrack()), request.GetIndex())
 	tracks, storedDigests := key.Track.ListMembers(), request.GetStoredDigests()
+	trace := stage.GetTrace(ctx)
+	trace.EnterStage(stage.RemuxOpen)
 	task := Task{
 		Title: title, Track: tracks[0], Segments: segment.Range{Start: key.Index, End: key.Index + 1},
-		isRebuild: len(storedDigests) > 0, RequestScan: requestScan,
+		isRebuild: len(storedDigests) > 0, RequestScan: requestScan, monitor: newRemuxMonitor(trace),
 	}
 	if !task.Track.IsCopied() || task.Segments.IsEmpty() {
 		return nil, fmt.Errorf("segment %d of track %s is not copied", key.Index, key.Track)
@@ -51,11 +54,13 @@ func (e *Executor) Remux(
 		}
 		e.remuxCount.Add(1)
 		defer e.remuxCount.Add(-1)
+		trace.EnterStage(stage.RemuxQueue)
 		weight := e.computeRemuxWeight(job)
 		if err := e.remuxBudget.Acquire(ctx, title.ID, weight); err != nil {
 			return err
 		}
 		defer e.remuxBudget.Release(title.ID, weight)
+		trace.EnterStage(stage.Remux)
 		readContext, releaseBlocks := blockcache.WithTransientCache(ctx)
 		defer releaseBlocks()
 		var copies []segment.Copy
@@ -63,7 +68,9 @@ func (e *Executor) Remux(
 			copies, err = e.rebuildCopies(readContext, task, job, tracks, storedDigests)
 		} else if copies, err = e.buildCopies(readContext, job, tracks); err == nil {
 			releaseBlocks()
+			trace.EnterStage(stage.RemuxCommit)
 			err = e.commitCopies(ctx, task, key, copies, response)
+			trace.EnterStage(stage.Remux)
 		}
 		if err != nil {
 			return err

@@ -16,7 +16,8 @@ func TestManyStalledTitlesDelayNoOtherTitle(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	startTime := h.now
 	for id := claim.ID(1); id <= stalledTitleCount; id++ {
-		h.stallClaims(fmt.Sprint("stalled-", id), id)
+		h.pushClaims(0, newMustClaim(id, fmt.Sprint("stalled-", id)))
+		h.HandleBlocked(h.now, id, true)
 		for h.CountBusySlots() > 0 && h.now-startTime < 10*demand.MustDeadline {
 			h.advanceWithAnswers(claim.TickInterval)
 		}

@@ -3,6 +3,7 @@ package workerclient
 import (
 	"context"
 	"errors"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -30,6 +32,10 @@ const (
 	expectedRemuxTime = 240 * time.Millisecond
 	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
 	timeoutLatencyRatio, minRequestTimeout = 10, 1500 * time.Millisecond
+	// A mean of slowTransferTime for the bodies of all responses shows that the gateway's own link or CPU is their limit.
+	slowTransferTime = 100 * time.Millisecond
+	// slowStartRoundCount is the number of round trips that TCP needs for a usual segment on an idle network.
+	slowStartRoundCount = 8
 )
 
 var errNoWorkerLeft = errors.New("no further worker is reachable")
@@ -42,6 +48,8 @@ type remuxCall struct {
 	routingHash uint64
 	// scanning is the latest worker whose response had a pending scan.
 	scanning atomic.Pointer[worker]
+	// transferCount is the number of responses that are arriving.
+	transferCount atomic.Int32
 
 	mutex sync.Mutex
 	// asked and failed include the workers that failed in earlier calls.
@@ -128,7 +136,9 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 	// hedgeCount excludes the hedges that have failed.
 	var hedgeCount atomic.Int32
 	runAttempt := func(ctx context.Context, isHedge bool) (*workerpb.RemuxResponse, error) {
-		if isHedge {
+		if isHedge && c.waitsForOwnLink() {
+			return nil, errNoWorkerLeft
+		} else if isHedge {
 			hedgeCount.Add(1)
 			response, err := c.runHedged(ctx)
 			if err != nil {
@@ -152,6 +162,48 @@ func (c *remuxCall) runHedged(ctx context.Context) (*workerpb.RemuxResponse, err
 		return nil, errNoWorkerLeft
 	}
 	return hedge.Run(ctx, &c.pool.remuxHedging, expectedRemuxTime, runAttempt)
+}
+
+// waitsForOwnLink reports whether another worker would only add bytes to a full link.
+func (c *remuxCall) waitsForOwnLink() bool {
+	return c.transferCount.Load() > 0 && time.Duration(c.pool.meanTransferTime.Load()) > slowTransferTime
+}
+
+// traceTransfer returns the context of one request, and the function that ends its transfer and returns its duration.
+func (c *remuxCall) traceTransfer(ctx context.Context) (_ context.Context, endTransfer func() time.Duration) {
+	var startTime atomic.Pointer[time.Time]
+	ended := &time.Time{}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() {
+			if startTime.CompareAndSwap(nil, new(time.Now())) {
+				c.transferCount.Add(1)
+				if hook, hasHook := ctx.Value(overdueHookKey{}).(overdueHook); hasHook {
+					time.AfterFunc(hook.delay+c.pool.getPathLatency(), func() {
+						if startTime.Load() != ended {
+							hook.call()
+						}
+					})
+				}
+			}
+		}}), func() (bodyTime time.Duration) {
+			if started := startTime.Swap(ended); started != nil {
+				c.transferCount.Add(-1)
+				bodyTime = time.Since(*started)
+				addSample(&c.pool.meanTransferTime, bodyTime)
+			}
+			return bodyTime
+		}
+}
+
+// subtractPathLatency returns the positive Result.TransferTime of a call that has spent transferTime, which includes bodyTime.
+func (p *Pool) subtractPathLatency(transferTime, bodyTime time.Duration) time.Duration {
+	if roundTrip, least := int64(max(transferTime-bodyTime, 1)), p.minRoundTrip.Load(); least == 0 || roundTrip < least {
+		p.minRoundTrip.CompareAndSwap(least, roundTrip)
+	}
+	return max(transferTime-p.getPathLatency(), 1)
+}
+
+func (p *Pool) getPathLatency() time.Duration {
+	return slowStartRoundCount * time.Duration(p.minRoundTrip.Load())
 }
 
 func (c *remuxCall) hasConfirmedFailure() bool {
@@ -241,7 +293,7 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 	}()
 	timeout := max(timeoutLatencyRatio*time.Duration(c.pool.meanLatency.Load()), minRequestTimeout)
 	defer time.AfterFunc(timeout, func() {
-		if c.isUnhedged() {
+		if c.isUnhedged() && !c.waitsForOwnLink() {
 			cancel()
 		}
 	}).Stop()
@@ -249,7 +301,16 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 		return nil, err
 	}
 	defer member.callPermits.Release(c.key.Title, 1)
-	response, err := member.callRemux(ctx, c.buildRequest())
+	trace, sentAt := stage.GetTrace(ctx), time.Now()
+	trace.AddWorker(member.address)
+	callContext, endTransfer := c.traceTransfer(ctx)
+	response, err := member.callRemux(callContext, c.buildRequest())
+	if bodyTime := endTransfer(); response.GetStagesUs() != nil {
+		times, callTime := stage.DecodeTimes(response.GetStagesUs()), time.Since(sentAt)
+		trace.AddRemux(times, callTime)
+		times[stage.RemuxTransfer] = c.pool.subtractPathLatency(callTime-times.ComputeTotal(), bodyTime)
+		response.StagesUs = times.EncodeMicroseconds()
+	}
 	if err == nil {
 		c.pool.silentCheckCount.Store(0)
 	}

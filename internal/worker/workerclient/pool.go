@@ -4,7 +4,7 @@ package workerclient
 import (
 	"context"
 	"log/slog"
-	"maps"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
@@ -28,6 +29,8 @@ const (
 	reconnectInterval = 500 * time.Millisecond
 	// maxCallsPerWorker bounds the responses that wait in a worker's memory for a congested link.
 	maxCallsPerWorker = 32
+	// assumedGatewayCount applies until the first call of SetGateways.
+	assumedGatewayCount = 1024
 )
 
 // Unsealer opens the responses for encrypted titles, as keyring.Keyring does.
@@ -35,19 +38,24 @@ type Unsealer interface {
 	OpenWithDigest(key segment.Key, digest segment.Digest, ciphertext []byte) ([]byte, error)
 }
 
-// Pool holds a connection to each worker. It is safe for concurrent use.
+// Pool holds a connection to each worker of its subset. It is safe for concurrent use.
 type Pool struct {
 	// OnDamage, if set before the first call of Remux, receives each failure with problem.SourceDamaged.
 	OnDamage func(ctx context.Context, title segment.TitleRef, failure error)
+	// SubsetSize, if set before the first call of SetWorkers, is the least number of workers to use.
+	SubsetSize int
 
-	transport rpc.Transport
-	unsealer  Unsealer
-	logger    *slog.Logger
+	transport    rpc.Transport
+	unsealer     Unsealer
+	logger       *slog.Logger
+	dialWarnings rate.Sometimes
 
-	// meanLatency is a moving average over the calls to all workers, in nanoseconds.
-	meanLatency  atomic.Int64
-	remuxHedging hedge.Policy
-	probes       singleflight.Group
+	// meanLatency and meanTransferTime are moving averages over the calls to all workers, in nanoseconds.
+	meanLatency, meanTransferTime atomic.Int64
+	remuxHedging                  hedge.Policy
+	probes                        singleflight.Group
+	// minRoundTrip is the least time outside a worker until the first byte of a response, in nanoseconds, or zero.
+	minRoundTrip atomic.Int64
 	// silentCheckCount is the number of calls of CheckContact since the last response of any worker.
 	silentCheckCount atomic.Int64
 	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others, while there are any.
@@ -55,6 +63,9 @@ type Pool struct {
 
 	mutex   sync.RWMutex
 	workers map[string]*worker
+	// listedAddresses and the gateways are in the order of sortByHash.
+	listedAddresses            []string
+	gatewayIndex, gatewayCount int
 	// declines is the number of workers that decline one call.
 	declines average.Moving
 }
@@ -79,6 +90,8 @@ type worker struct {
 func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *Pool {
 	return &Pool{
 		transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{},
+		gatewayIndex: rand.IntN(assumedGatewayCount), gatewayCount: assumedGatewayCount,
+		dialWarnings:  rate.Sometimes{Interval: time.Minute},
 		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
 	}
 }
@@ -87,43 +100,35 @@ func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *P
 func (p *Pool) Run(ctx context.Context) {
 	defer p.SetWorkers(nil)
 	for wait.Sleep(ctx, reconnectInterval) == nil {
-		p.mutex.RLock()
-		for _, member := range p.workers {
-			member.connection.Connect()
-		}
-		p.mutex.RUnlock()
+		p.mutex.Lock()
+		p.updateMembersLocked()
+		p.mutex.Unlock()
 	}
 }
 
-// SetWorkers replaces the list of workers that the schedulers consider healthy. Calls to any other move to the next worker.
-func (p *Pool) SetWorkers(addresses []string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	removed := maps.Clone(p.workers)
-	for _, address := range addresses {
-		if delete(removed, address); p.workers[address] != nil {
-			continue
-		}
-		connection, err := p.transport.Dial(address)
-		if err != nil {
-			p.logger.Warn("cannot connect to a worker", "address", address, "error", err)
-			continue
-		}
-		connection.Connect()
-		lifetime, endLifetime := context.WithCancel(context.Background())
-		p.workers[address] = &worker{
-			remuxes: p.transport.NewHTTPTransport(maxCallsPerWorker), lifetime: lifetime, endLifetime: endLifetime,
-			address: address, connection: connection, addressHash: segment.HashTitle(address),
-			callPermits: fairshare.NewSemaphore[segment.TitleVersion](maxCallsPerWorker),
-		}
+func (p *Pool) addMemberLocked(address string) {
+	connection, err := p.transport.Dial(address)
+	if err != nil {
+		p.dialWarnings.Do(func() { p.logger.Warn("cannot connect to a worker", "address", address, "error", err) })
+		return
 	}
-	for address, member := range removed {
-		delete(p.workers, address)
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	p.workers[address] = &worker{
+		remuxes: p.transport.NewHTTPTransport(maxCallsPerWorker), lifetime: lifetime, endLifetime: endLifetime,
+		address: address, connection: connection, addressHash: segment.HashTitle(address),
+		callPermits: fairshare.NewSemaphore[segment.TitleVersion](maxCallsPerWorker),
+	}
+}
+
+// removeMemberLocked cancels the calls to member after gracePeriod.
+func (p *Pool) removeMemberLocked(member *worker, gracePeriod time.Duration) {
+	delete(p.workers, member.address)
+	time.AfterFunc(gracePeriod, func() {
 		member.endLifetime()
 		// Both wait for the peer.
 		go member.connection.Close()
-		go member.remuxes.CloseIdleConnections()
-	}
+		member.remuxes.CloseIdleConnections()
+	})
 }
 
 // HasReachableWorker reports whether a remux is expected to succeed.

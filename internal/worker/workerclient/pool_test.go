@@ -170,6 +170,43 @@ func TestARequestPassesTwoSilentWorkers(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// slowConnection receives the first byte at once, and the others after a delay.
+type slowConnection struct {
+	net.Conn
+	readCount int
+}
+
+func (c *slowConnection) Read(buffer []byte) (int, error) {
+	if c.readCount++; c.readCount == 1 {
+		buffer = buffer[:1]
+	} else if c.readCount == 2 {
+		time.Sleep(minRequestTimeout + 200*time.Millisecond)
+	}
+	return c.Conn.Read(buffer)
+}
+
+func TestASlowTransferIsRepeatedOnlyIfOthersAreFast(t *testing.T) {
+	for meanTime, isRepeated := range map[time.Duration]bool{0: true, time.Second: false} {
+		pool, dialCount := startPool(t, 2), atomic.Int32{}
+		pool.meanTransferTime.Store(int64(meanTime))
+		for _, member := range pool.workers {
+			dial := member.remuxes.DialContext
+			member.remuxes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				connection, err := dial(ctx, network, address)
+				if err == nil && dialCount.Add(1) == 1 {
+					connection = &slowConnection{Conn: connection}
+				}
+				return connection, err
+			}
+		}
+		overdue, markOverdue := context.WithCancel(t.Context())
+		_, err := pool.Remux(WithOverdueHook(t.Context(), time.Millisecond, markOverdue), &workerpb.RemuxRequest{}, 0)
+		require.NoError(t, err)
+		require.Equal(t, isRepeated, dialCount.Load() > 1)
+		require.Error(t, overdue.Err(), "the slow response was not reported")
+	}
+}
+
 func TestACallLeavesAWorkerThatIsNoLongerHealthy(t *testing.T) {
 	pool := startPool(t, 2, noAnswer)
 	addresses := slices.Collect(maps.Keys(pool.workers))

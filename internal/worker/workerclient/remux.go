@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/stage"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -30,6 +31,20 @@ type Result struct {
 	// IsCommitted means that this call has made them ready.
 	IsCommitted bool
 	CommitTime  time.Duration
+	// TransferTime is the time outside the worker, beyond the latency of an idle network. It is zero without Segments.
+	TransferTime time.Duration
+}
+
+type overdueHookKey struct{}
+
+type overdueHook struct {
+	delay time.Duration
+	call  func()
+}
+
+// WithOverdueHook makes Remux run call once a response has been arriving for delay longer than on an idle network.
+func WithOverdueHook(ctx context.Context, delay time.Duration, call func()) context.Context {
+	return context.WithValue(ctx, overdueHookKey{}, overdueHook{delay, call})
 }
 
 // Remux returns the segments of request, which start at position.
@@ -44,6 +59,7 @@ func (p *Pool) Remux(ctx context.Context, request *workerpb.RemuxRequest, positi
 			return result, media.ErrNeedsEncode
 		} else if response != nil {
 			result.IsCommitted, result.CommitTime = response.GetIsCommitted(), time.Duration(response.GetCommitTimeUs())*time.Microsecond
+			result.TransferTime = stage.DecodeTimes(response.GetStagesUs())[stage.RemuxTransfer]
 			result.Segments, err = p.openResponse(key, response)
 			return result, err
 		} else if err == nil {

@@ -2,6 +2,7 @@ package workerclient
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/rendezvous"
@@ -66,12 +67,15 @@ func (p *Pool) estimateLatency(member *worker) time.Duration {
 	return time.Duration(p.meanLatency.Load())
 }
 
-// recordLatency also takes the time until a call was cancelled. Concurrent calls can lose a sample of the mean.
+// recordLatency also takes the time until a call was cancelled.
 func (p *Pool) recordLatency(member *worker, latency time.Duration) {
 	estimate := p.estimateLatency(member)
 	member.latestCall.Store(&latencySample{latency: estimate + (latency-estimate)/workerSampleCount, measuredAt: time.Now()})
-	mean := p.meanLatency.Load()
-	p.meanLatency.Store(mean + (int64(latency)-mean)/meanSampleCount)
+	addSample(&p.meanLatency, latency)
+}
+
+func addSample(mean *atomic.Int64, sample time.Duration) {
+	mean.Add((int64(sample) - mean.Load()) / meanSampleCount)
 }
 
 func (p *Pool) recordDeclines(count int) {

@@ -9,6 +9,7 @@ package libav
 import "C"
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -53,14 +54,23 @@ func Transcode(request *resident.Request, input, output *os.File) error {
 	}
 	writer := flv.NewWriter(output, request.Video != nil)
 	var encoder frameEncoder = &aacEncoder{bitsPerSecond: request.AudioBitsPerSecond, output: writer}
-	if request.Video != nil {
+	if request.Video != nil && request.Video.IsRaw {
+		encoder, writer = rawEncoder{bufio.NewWriterSize(output, resident.TransferBytes)}, flv.NewWriter(io.Discard, false)
+	} else if request.Video != nil {
 		encoder = &videoEncoder{settings: *request.Video, output: writer}
 	}
 	defer encoder.close()
 	graph := &filterGraph{request: request, consumeFrame: encoder.encodeFrame}
 	defer graph.close()
 	if request.Video != nil && request.Video.OutputSize != nil {
-		graph.consumeFrame = (&frameResizer{output: *request.Video.OutputSize, consumeFrame: encoder.encodeFrame}).resizeFrame
+		resizer := &frameResizer{output: *request.Video.OutputSize, consumeFrame: encoder.encodeFrame}
+		defer resizer.close()
+		graph.consumeFrame = resizer.resizeFrame
+	}
+	if request.Video != nil && request.Video.RateControl != nil {
+		detector := &repeatDetector{consumeFrame: graph.consumeFrame}
+		defer detector.changed.replace(nil)
+		graph.consumeFrame = detector.addFrame
 	}
 
 	var err error

@@ -17,9 +17,16 @@ type frameResizer struct {
 	source, output resize.Size
 	luma, chroma   *resize.Resizer
 	consumeFrame   func(*C.AVFrame) error
+	// resized is the result for previous.
+	previous, resized heldFrame
 }
 
 func (r *frameResizer) resizeFrame(frame *C.AVFrame) error {
+	if r.previous.sharesPicture(frame) {
+		r.resized.frame.pts = frame.pts
+		return r.consumeFrame(r.resized.frame)
+	}
+	r.close()
 	if source := (resize.Size{Width: int(frame.width), Height: int(frame.height)}); source != r.source {
 		if !resize.IsSupported(source, r.output) {
 			return fmt.Errorf("cannot resize a frame from %v to %v", source, r.output)
@@ -36,7 +43,14 @@ func (r *frameResizer) resizeFrame(frame *C.AVFrame) error {
 	for plane, resizer := range [...]*resize.Resizer{r.luma, r.chroma, r.chroma} {
 		resizer.ResizePlane(newRowAccessor(resized, plane), newRowAccessor(frame, plane))
 	}
+	r.previous.replace(frame)
+	r.resized.replace(resized)
 	return r.consumeFrame(resized)
+}
+
+func (r *frameResizer) close() {
+	r.previous.replace(nil)
+	r.resized.replace(nil)
 }
 
 // newRowAccessor returns a function that returns a row of one plane of a 4:2:0 frame. The stride can be negative.

@@ -27,7 +27,11 @@ type videoEncoder struct {
 	output   *flv.Writer
 	x264     *x264Encoder
 	// pendingFrames holds the frames whose packets settings.RateControl has yet to accept.
+	// A repeated one has the picture type AV_PICTURE_TYPE_S, and does not pass through x264.
 	pendingFrames []*C.AVFrame
+	// encoded is the last frame that has passed through x264, with encodedQuantizer.
+	encoded          heldFrame
+	encodedQuantizer int
 	// firstFrame is the frame from which settings apply, and packetCount the number of packets written since.
 	firstFrame, packetCount int64
 }
@@ -88,9 +92,27 @@ func (e *videoEncoder) submitFrame(frame *C.AVFrame) error {
 		}
 		luma.Samples = unsafe.Slice((*byte)(firstRow), luma.Stride*luma.Height)
 		quantizer = control.ChooseQuantizer(luma, number-gopStart, gopEnd-gopStart)
-		e.pendingFrames = append(e.pendingFrames, C.av_frame_clone(frame))
+		pending := C.av_frame_clone(frame)
+		pending.pict_type, e.pendingFrames = C.AV_PICTURE_TYPE_NONE, append(e.pendingFrames, pending)
+		if number != gopStart && e.encoded.sharesPicture(frame) && quantizer >= e.encodedQuantizer {
+			pending.pict_type = C.AV_PICTURE_TYPE_S
+			return e.writePackets(flv.Packet{}, nil)
+		}
+		e.encoded.replace(frame)
+		e.encodedQuantizer = quantizer
 	}
-	return e.writePacket(e.x264.encodeFrame(frame, number == gopStart, quantizer))
+	return e.writePackets(e.x264.encodeFrame(frame, number == gopStart, quantizer))
+}
+
+// writePackets writes packet unless it is empty, and then the repeated frames that follow it.
+func (e *videoEncoder) writePackets(packet flv.Packet, err error) error {
+	for err = e.writePacket(packet, err); err == nil && len(e.pendingFrames) > 0; {
+		if e.pendingFrames[0].pict_type != C.AV_PICTURE_TYPE_S {
+			break
+		}
+		err = e.writePacket(e.x264.repeatPicture(e.pendingFrames[0].pts), nil)
+	}
+	return err
 }
 
 func (e *videoEncoder) writePacket(packet flv.Packet, err error) error {
@@ -128,12 +150,13 @@ func (e *videoEncoder) restartWithX264RateControl() error {
 
 func (e *videoEncoder) flush() (err error) {
 	for err == nil && e.x264 != nil && e.x264.hasDelayedFrames() {
-		err = e.writePacket(e.x264.encodePicture(nil))
+		err = e.writePackets(e.x264.encodePicture(nil))
 	}
 	return err
 }
 
 func (e *videoEncoder) close() {
+	e.encoded.replace(nil)
 	if freeFrames(e.pendingFrames); e.x264 != nil {
 		e.x264.close()
 	}

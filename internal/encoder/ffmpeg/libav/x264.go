@@ -27,6 +27,9 @@ type x264Encoder struct {
 	frameDuration C.AVRational
 	// addsDefaultWeights gives the output of weightp=0 the PPS of the init segment.
 	addsDefaultWeights bool
+	// frameNumber counts the packets since the last keyframe, with those of repeatPicture. skippedSlice is their source.
+	frameNumber  uint
+	skippedSlice []byte
 }
 
 // openX264 returns an encoder for frames like frame. preset and overrides are as in resident.Video.
@@ -83,7 +86,7 @@ func (e *x264Encoder) buildConfiguration() ([]byte, error) {
 func (e *x264Encoder) convertUnit(unit *C.x264_nal_t) []byte {
 	payload := unsafe.Slice((*byte)(unit.p_payload), unit.i_payload)[h264.LengthSize:]
 	if e.addsDefaultWeights {
-		return h264.AddDefaultWeights(payload)
+		return h264.AddDefaultWeights(payload, e.frameNumber)
 	}
 	return payload
 }
@@ -120,6 +123,11 @@ func (e *x264Encoder) encodePicture(picture *C.x264_picture_t) (packet flv.Packe
 	if C.x264_encoder_encode(e.handle, &units, &unitCount, picture, &encoded) < 0 {
 		return packet, errors.New("x264 cannot encode a frame")
 	}
+	if encoded.b_keyframe != 0 {
+		e.frameNumber = 0
+	} else if unitCount > 0 {
+		e.frameNumber++
+	}
 	var payloads [][]byte
 	for _, unit := range unsafe.Slice(units, unitCount) {
 		if unit.i_type != C.NAL_SEI {
@@ -127,8 +135,21 @@ func (e *x264Encoder) encodePicture(picture *C.x264_picture_t) (packet flv.Packe
 		}
 	}
 	packet.Data, packet.IsKeyframe = h264.JoinUnits(payloads), encoded.b_keyframe != 0
-	packet.PresentationTime = time.Duration(C.av_rescale_q(encoded.i_pts, e.frameDuration, C.AVRational{num: 1, den: 1e9}))
+	packet.PresentationTime = e.convertTimestamp(encoded.i_pts)
 	return packet, nil
+}
+
+// repeatPicture returns a packet with the picture of the previous one, so x264 keeps its reference. It needs addsDefaultWeights.
+func (e *x264Encoder) repeatPicture(timestamp C.int64_t) flv.Packet {
+	if e.frameNumber++; e.skippedSlice == nil {
+		e.skippedSlice = h264.BuildSkippedSlice(int((e.width + 15) / 16 * ((e.height + 15) / 16)))
+	}
+	data := h264.JoinUnits([][]byte{h264.AddDefaultWeights(e.skippedSlice, e.frameNumber)})
+	return flv.Packet{Data: data, PresentationTime: e.convertTimestamp(timestamp)}
+}
+
+func (e *x264Encoder) convertTimestamp(timestamp C.int64_t) time.Duration {
+	return time.Duration(C.av_rescale_q(timestamp, e.frameDuration, C.AVRational{num: 1, den: 1e9}))
 }
 
 func (e *x264Encoder) close() { C.x264_encoder_close(e.handle) }

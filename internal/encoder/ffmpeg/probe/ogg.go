@@ -69,16 +69,7 @@ func PatchCutOpusPages(reader *container.Reader) (patches []mp4.Patch, _ error) 
 // clearGranule returns the fixed header of page with granule position 0. The CRC is linear, so it changes by the CRC of
 // the cleared bits, and that of a damaged page stays invalid.
 func clearGranule(page []byte) []byte {
-	const polynomial = 0x04C11DB7
-	var difference uint32
-	for index := granuleOffset; index < len(page); index++ {
-		if index < serialOffset {
-			difference ^= uint32(page[index]) << 24
-		}
-		for range 8 {
-			difference = difference<<1 ^ difference>>31*polynomial
-		}
-	}
+	difference := container.UpdateCRC(container.UpdateCRC(0, page[granuleOffset:serialOffset]), make([]byte, len(page)-serialOffset))
 	header := bytes.Clone(page[:oggHeaderBytes])
 	clear(header[granuleOffset:serialOffset])
 	binary.LittleEndian.PutUint32(header[checksumOffset:], binary.LittleEndian.Uint32(header[checksumOffset:])^difference)

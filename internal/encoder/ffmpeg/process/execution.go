@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 )
 
@@ -57,8 +56,8 @@ func (r *Runner) execute(
 			cancel(err)
 		}
 	})
-	if err := waitUntilResumed(ctx, command.Suspension); err != nil {
-		return err
+	if command.Suspension.WaitUntilResumed(ctx) != nil {
+		return context.Cause(ctx)
 	}
 	if e.child, err = r.startChild(command, childStreams, environment); err != nil {
 		return err
@@ -76,20 +75,6 @@ func (r *Runner) execute(
 		return context.Cause(ctx)
 	}
 	return err
-}
-
-func waitUntilResumed(ctx context.Context, suspension *encoder.Suspension) error {
-	for {
-		isSuspended, changed := suspension.GetState()
-		if !isSuspended {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
 }
 
 // writeInput leaves the standard input open if feed fails.

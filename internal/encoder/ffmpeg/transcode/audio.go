@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/flv"
 	"github.com/dimora/playhead/internal/media/fmp4"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -107,6 +109,22 @@ func CheckAudioDecodes(ctx context.Context, job *Job, file []byte) error {
 		return fmt.Errorf("%w: an audio frame does not decode", ErrWrongFrames)
 	}
 	return err
+}
+
+// HasCenterSound reports whether the third channel of the audio input of command exceeds level, of full scale 1. The order of
+// later channels depends on the decoder's options. The resident encoder returns no samples, so the filter drops those before it.
+func HasCenterSound(ctx context.Context, runner *process.Runner, command process.Command, level float64) (isFound bool, _ error) {
+	filter := fmt.Sprintf("pan=mono|c0=c2,silenceremove=start_periods=1:start_threshold=%f:detection=peak,aresample=%d",
+		level, outputSampleRate)
+	job := &Job{Job: encoder.Job{Threads: 1, IsBlocking: true}, Runner: runner}
+	err := runner.Run(ctx, job.buildEncodeCommand(command, filter, nil), func(output io.Reader) error {
+		_, err := flv.NewReader(output).ReadPacket()
+		if isFound = err == nil; errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	return isFound, err
 }
 
 func (s audioSpan) tryAudioInputs(ctx context.Context, attempt func(input.Input) error) error {

@@ -2,7 +2,6 @@ package transcode
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/Eyevinn/mp4ff/bits"
 
 	"github.com/dimora/playhead/internal/media/fmp4"
+	"github.com/dimora/playhead/internal/media/h264"
 )
 
 // renumberIDRPictures changes the idr_pic_id of each keyframe that another one can directly follow. They must
@@ -33,13 +33,12 @@ func renumberIDRPicture(configuration []byte, sample *fmp4.Sample) error {
 	if err := errors.Join(spsErr, err); err != nil {
 		return fmt.Errorf("parse keyframe %d: %w", sample.FrameNumber, err)
 	}
-	sample.Data = nil
-	for _, unit := range units {
+	for index, unit := range units {
 		if avc.GetNaluType(unit[0]) == avc.NALU_IDR {
-			unit = renumberIDRSlice(unit, int(sps.Log2MaxFrameNumMinus4)+4, uint(sample.FrameNumber%2))
+			units[index] = renumberIDRSlice(unit, int(sps.Log2MaxFrameNumMinus4)+4, uint(sample.FrameNumber%2))
 		}
-		sample.Data = append(binary.BigEndian.AppendUint32(sample.Data, uint32(len(unit))), unit...)
 	}
+	sample.Data = h264.JoinUnits(units)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder"
@@ -50,9 +51,12 @@ func encodeInitSegment(t *testing.T, runner *process.Runner, track segment.Track
 	command = job.buildEncodeCommand(command, outputFormatFilter, settings)
 	require.NoError(t, runner.Run(t.Context(), command, func(output io.Reader) error {
 		packets := flv.NewReader(output)
-		_, err := packets.ReadPacket()
+		if _, err := packets.ReadPacket(); err != nil {
+			return err
+		}
+		record, err := avc.DecodeAVCDecConfRec(packets.Configuration)
 		if err == nil {
-			data, _, err = fmp4.BuildVideoInit(fmp4.NewVideoClock(track.FrameRate, hasBFrames), packets.Configuration)
+			data, _, err = fmp4.BuildAVCInit(fmp4.NewVideoClock(track.FrameRate, hasBFrames), record.SPSnalus[0], record.PPSnalus)
 		}
 		return err
 	}))

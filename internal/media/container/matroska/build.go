@@ -43,7 +43,7 @@ func BuildIndex(
 		index.DeclaredEnd = int64(ticks) + index.Timescale.ConvertToTicks(max(description.Start, 0))
 	}
 	entries := file.listStreamEntries()
-	streams := append(description.ListMediaStreams(), description.Subtitles...)
+	streams := slices.Concat(description.ListMediaStreams(), description.Subtitles, description.BitmapSubtitles)
 	for _, stream := range streams {
 		if stream.Index >= len(entries) {
 			return nil, fmt.Errorf("%w: stream %d has no track entry", container.ErrUnsupported, stream.Index)
@@ -56,10 +56,10 @@ func BuildIndex(
 			}
 		}
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
-		if slices.Contains(description.Subtitles, stream) {
+		if slices.Contains(description.Subtitles, stream) || subtitles.IsBitmapCodec(stream.Codec) {
 			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
-			track.Subtitles.AwaitsLongCues = track.Subtitles.CuePage == nil && reader.Size() > container.SearchBytes &&
-				subtitles.IsSupportedCodec(stream.Codec)
+			track.Subtitles.AwaitsLongCues = track.Subtitles.AwaitsLongCues &&
+				(subtitles.IsSupportedCodec(stream.Codec) || track.Subtitles.IsBitmap)
 		}
 		index.Tracks[stream.Index] = track
 	}

@@ -3,6 +3,7 @@ package matroska
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"math/bits"
 	"slices"
@@ -142,6 +143,13 @@ func (e element) findChild(id uint64) element {
 		return child
 	}
 	return nil
+}
+
+// hasValidChecksum reports whether the first child is the CRC-32 of the others.
+func (e element) hasValidChecksum() bool {
+	child := parseHeader(e, 0)
+	return child.id == idCRC32 && child.size == crc32.Size && child.getEnd() <= int64(len(e)) &&
+		binary.LittleEndian.Uint32(e[child.offset:]) == crc32.ChecksumIEEE(e[child.getEnd():])
 }
 
 // getInteger returns the value of the first child with id, or 0.

@@ -95,18 +95,8 @@ func joinSection(data []byte, position, packetSize int) []byte {
 	return section[:size]
 }
 
-// computeChecksum returns the CRC of annex A, whose bit order package crc32 lacks.
-func computeChecksum(section []byte) uint32 {
-	const polynomial = 0x04C11DB7
-	checksum := ^uint32(0)
-	for _, octet := range section {
-		checksum ^= uint32(octet) << 24
-		for range 8 {
-			checksum = checksum<<1 ^ checksum>>31*polynomial
-		}
-	}
-	return checksum
-}
+// computeChecksum returns the CRC of annex A.
+func computeChecksum(section []byte) uint32 { return container.UpdateCRC(^uint32(0), section) }
 
 func parseMap(section []byte) Program {
 	program := Program{Number: binary.BigEndian.Uint16(section[3:])}

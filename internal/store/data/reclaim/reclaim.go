@@ -97,15 +97,8 @@ func (r *Reclaimer) Run(ctx context.Context) {
 
 // runRounds calls runRound while the node can commit.
 func (r *Reclaimer) runRounds(ctx context.Context, runRound func(context.Context) error) {
-	for backoff := wait.NewBackoff(pollInterval, maxRetryDelay); backoff.Sleep(ctx) == nil; {
-		if !r.isCurrent() {
-			backoff.Reset()
-		} else if err := runRound(ctx); err == nil {
-			backoff.Reset()
-		} else if ctx.Err() == nil {
-			r.Logger.Warn("could not reclaim disk space", "error", err)
-		}
-	}
+	wait.NewBackoff(pollInterval, maxRetryDelay).RunRounds(ctx, r.isCurrent, runRound,
+		func(err error) { r.Logger.Warn("could not reclaim disk space", "error", err) })
 }
 
 // isCurrent reports whether the index has applied the start of this process, which makes the receipts of earlier ones stale.

@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	maxConcurrentRepairs = 512
+	// maxConcurrentRepairs sustains MinRepairBytesPerSecond for small objects while a repair takes up to 250 ms.
+	maxConcurrentRepairs = 1024
 	// codedBytesPerByte bounds w/k while at most one node is out.
 	codedBytesPerByte = 2
 	// maxCapacityRatioPerSecond keeps repairs from overfilling a small node between two reports of its disk use.
@@ -248,6 +249,14 @@ func (r *Repairer) repairEntry(ctx context.Context, entry model.Entry, found def
 	data, err := runTransfer(ctx, inbound, entry.Size, func(ctx context.Context) ([]byte, error) {
 		return r.readObject(ctx, entry)
 	})
+	if errors.Is(err, model.ErrDestroyed) && !r.isOutdated(entry) {
+		// The holders may have applied the command that freed the shards before this node.
+		ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+		defer cancel()
+		if _, err := r.Consensus.Propose(ctx); err != nil {
+			return fmt.Errorf("confirm the placement of %s: %w", entry.Key, err)
+		}
+	}
 	if err != nil && r.isOutdated(entry) {
 		r.deferRepair(entry.Key, found) // A recode, a move or a purge freed the shards, so they are not destroyed.
 		return nil

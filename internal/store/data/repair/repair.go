@@ -191,17 +191,9 @@ func (r *Repairer) deferRepair(key segment.Key, found defect) {
 
 // Run repairs entries until ctx is done.
 func (r *Repairer) Run(ctx context.Context) {
-	for backoff := wait.NewBackoff(pollInterval, maxRetryDelay); backoff.Sleep(ctx) == nil; {
-		if r.Consensus.GetStatus().Reason != "" {
-			backoff.Reset()
-			continue
-		}
-		if err := r.runPass(ctx); err == nil {
-			backoff.Reset()
-		} else if ctx.Err() == nil {
-			r.Logger.Warn("some repairs failed", "error", err)
-		}
-	}
+	canCommit := func() bool { return r.Consensus.GetStatus().Reason == "" }
+	wait.NewBackoff(pollInterval, maxRetryDelay).RunRounds(ctx, canCommit, r.runPass,
+		func(err error) { r.Logger.Warn("some repairs failed", "error", err) })
 }
 
 // runPass handles the queued keys, and audits the whole index if that is due.

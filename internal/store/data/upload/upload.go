@@ -46,6 +46,8 @@ type Upload struct {
 	// completed is nil while no call is in flight.
 	completed   chan *transport.Call
 	lastFailure string
+	// unconfirmedCount is the number of calls without a receipt, abandoned ones included.
+	unconfirmedCount int
 }
 
 type target struct {
@@ -62,6 +64,9 @@ func (u *Upload) WriteShards(ctx context.Context) (model.Upload, error) {
 
 // DiscardReceipts makes the next WriteShards write to nodes again.
 func (u *Upload) DiscardReceipts(nodes model.NodeSet) { u.stored &^= nodes }
+
+// MayBeSending reports whether a queue or a stream may still refer to the data of the object.
+func (u *Upload) MayBeSending() bool { return u.unconfirmedCount > 0 }
 
 func (u *Upload) runCalls(ctx context.Context, updatePlan func(*transport.View) error) (model.Upload, error) {
 	defer u.cancelCalls()
@@ -120,6 +125,7 @@ func (u *Upload) startCalls(nodes model.NodeSet) {
 	for _, member := range u.writer.Pool.GetMembers() {
 		if target := &u.targets[member.ID]; nodes.Contains(member.ID) && target.call == nil {
 			target.call = member.StartCall(u.newRequest(member.ID), int(member.ID), u.completed)
+			u.unconfirmedCount++
 		}
 	}
 }
@@ -166,6 +172,7 @@ func (u *Upload) recordResponse(call *transport.Call) error {
 	default:
 		target.Node, target.Address, target.WriteIndex, target.Nonce = node, response.Address, response.WriteIndex, response.Nonce
 		u.stored |= model.NewNodeSet(node)
+		u.unconfirmedCount--
 	}
 	return nil
 }

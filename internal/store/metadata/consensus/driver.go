@@ -89,6 +89,7 @@ func (d *driver) processEvents(ctx context.Context, isFinished func() bool) erro
 			d.node.status.Store(new(d.replica.GetStatus())) // Reads must stop before Flush applies another entry.
 		}
 		d.replica.Flush()
+		d.node.transport.Flush()
 		if err := cmp.Or(d.node.storage.CheckDamage(), d.jobErr, d.replica.Err()); err != nil {
 			return err
 		}

@@ -25,8 +25,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// silenceTimeout is how long a node that was just stopped has to count as unreachable.
 	silenceTimeout = 2 * time.Second
-	// addMemberContactTimeout is how long a node that was just started has to contact this one.
-	addMemberContactTimeout = 3 * time.Second
+	// addMemberContactTimeout is how long a node that was just started, also on a busy machine, has to contact this one.
+	addMemberContactTimeout = 10 * time.Second
 )
 
 // callReplica runs request on the replica's goroutine and waits until it calls

@@ -26,7 +26,7 @@ func newTransport(config Config) *transport {
 	return &transport{config: config, senders: map[string]*sender{}}
 }
 
-// Send queues message without blocking.
+// Send queues message for the next Flush.
 func (t *transport) Send(address string, message *consensuspb.Message) {
 	peer := t.senders[address]
 	if peer == nil {
@@ -41,6 +41,17 @@ func (t *transport) Send(address string, message *consensuspb.Message) {
 		t.running.Go(func() { peer.run(ctx) })
 	}
 	peer.enqueue(message)
+	peer.hasNewMessages = true
+}
+
+// Flush sends the queued messages, as one batch for each address. It does not block.
+func (t *transport) Flush() {
+	for _, peer := range t.senders {
+		if peer.hasNewMessages {
+			peer.hasNewMessages = false
+			peer.wakeup.Notify()
+		}
+	}
 }
 
 // Close closes all streams.
@@ -56,6 +67,8 @@ type sender struct {
 	connection *grpc.ClientConn
 	cancel     context.CancelFunc
 	wakeup     wait.Signal
+	// hasNewMessages belongs to the driver's goroutine.
+	hasNewMessages bool
 
 	mutex       sync.Mutex
 	queue       []*consensuspb.Message
@@ -64,12 +77,11 @@ type sender struct {
 
 func (s *sender) enqueue(message *consensuspb.Message) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.queuedBytes < maxQueuedBytes {
 		s.queue = append(s.queue, message)
 		s.queuedBytes += proto.Size(message)
 	}
-	s.mutex.Unlock()
-	s.wakeup.Notify()
 }
 
 func (s *sender) dequeueBatch() *consensuspb.MessageBatch {

@@ -1,9 +1,12 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,6 +22,9 @@ const titleCompactionBytes = 128 << 20
 
 // maxCompactionRounds allows for an automatic compaction that moves an entry to a lower level ahead of its deletion.
 const maxCompactionRounds = 4
+
+// maxErasureCompactions exceeds the number of compactions that one flush usually makes due at once.
+const maxErasureCompactions = 4
 
 // ErrSnapshotOpen means that a snapshot keeps the values of retired title versions on the disk.
 var ErrSnapshotOpen = errors.New("another store node is copying the index")
@@ -62,7 +68,7 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 		} else if x.HasCheckpoint() {
 			return ErrSnapshotOpen
 		}
-		if err := compactTitles(ctx, db, titles); err != nil {
+		if err := x.compactTitles(ctx, db, titles); err != nil {
 			return err
 		} else if err := x.config.Join(currentDirectory).EraseObsoleteFiles(ctx, db); err != nil {
 			return err
@@ -79,7 +85,8 @@ func (x *Index) EraseRetiredValues(ctx context.Context) error {
 }
 
 // compactTitles returns once the live tables of db hold no entry of titles, which are sorted and retired.
-func compactTitles(ctx context.Context, db *pebble.DB, titles []segment.TitleVersion) error {
+func (x *Index) compactTitles(ctx context.Context, db *pebble.DB, titles []segment.TitleVersion) error {
+	defer x.erasedBounds.Store(nil)
 	for range maxCompactionRounds {
 		var ranges []pebble.KeyRange
 		for _, title := range titles {
@@ -96,6 +103,11 @@ func compactTitles(ctx context.Context, db *pebble.DB, titles []segment.TitleVer
 		} else if int64(len(ranges))*titleCompactionBytes > db.Metrics().Total().TablesSize {
 			ranges = []pebble.KeyRange{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
 		}
+		var bounds [][]byte
+		for _, entries := range ranges {
+			bounds = append(bounds, entries.Start, entries.End)
+		}
+		x.erasedBounds.Store(&bounds)
 		for _, entries := range ranges {
 			if err := db.Compact(ctx, entries.Start, entries.End, true); err != nil {
 				return err
@@ -103,6 +115,26 @@ func compactTitles(ctx context.Context, db *pebble.DB, titles []segment.TitleVer
 		}
 	}
 	return errors.New("the index still holds purged entries after its compaction")
+}
+
+// selectSpanPolicy is a pebble.SpanPolicyFunc. It ends new tables at erasedBounds, so that the deletions of a title
+// descend in a table of their own, which overlaps one table of the next level. See journal/store-at-full-size.md.
+func (x *Index) selectSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if bounds := x.erasedBounds.Load(); bounds != nil {
+		if offset := slices.IndexFunc(*bounds, func(bound []byte) bool { return bytes.Compare(bound, startKey) > 0 }); offset >= 0 {
+			endKey = (*bounds)[offset]
+		}
+	}
+	// Pebble would take the keys of a title for old versions of its first one, and put their values into separate blocks.
+	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, endKey, nil
+}
+
+// getCompactionConcurrency adds slots during an erasure, because pebble starts a manual compaction only after all that are due.
+func (x *Index) getCompactionConcurrency() (lower, upper int) {
+	if x.erasedBounds.Load() != nil {
+		lower = min(runtime.GOMAXPROCS(0)/2, maxErasureCompactions) // The other cores stay free for commits.
+	}
+	return max(lower, 1), max(lower, 3)
 }
 
 // FlushThrough makes the log entries through logIndex durable in the index, or fails if it has not applied them.

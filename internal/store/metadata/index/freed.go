@@ -65,12 +65,8 @@ func getFreedStartIndex(reader pebble.Reader) (uint64, error) {
 }
 
 // GetFreedStartIndex returns the log index after which the records of ScanFreedShards are complete.
-func (x *Index) GetFreedStartIndex() (logIndex uint64, err error) {
-	err = x.read(func(db *pebble.DB) (err error) {
-		logIndex, err = getFreedStartIndex(db)
-		return err
-	})
-	return logIndex, err
+func (x *Index) GetFreedStartIndex() (uint64, error) {
+	return readValue(x, func(db *pebble.DB) (uint64, error) { return getFreedStartIndex(db) })
 }
 
 // ScanFreedShards yields the records of the log entries in (afterIndex, throughIndex], under the contract of ScanEntries.

@@ -22,9 +22,10 @@ import (
 )
 
 // DefaultCacheBytes is the default size of the block cache.
-const DefaultCacheBytes = 32 << 20
+const DefaultCacheBytes = 256 << 20
 
-const memTableBytes = 16 << 20
+// memTableBytes halves the bytes that compactions write, compared with 16 MiB. See journal/store-at-full-size.md.
+const memTableBytes = 64 << 20
 
 // Subdirectories. outgoingDirectory holds checkpoints, and a received snapshot moves through the others in this order.
 const (
@@ -57,6 +58,9 @@ type Index struct {
 	usage  atomic.Pointer[model.Usage]
 	// hasColdTier spares other stores the search for packs. Unlike state, it is set before a pack becomes visible.
 	hasColdTier atomic.Bool
+
+	// erasedBounds holds the sorted bounds of the key ranges that an erasure is compacting, or nil.
+	erasedBounds atomic.Pointer[[][]byte]
 
 	// mutex is held exclusively only to close or replace db.
 	mutex sync.RWMutex
@@ -96,9 +100,13 @@ func (x *Index) newOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		DisableAutomaticCompactions: x.config.IsDeterministic,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+		CompactionConcurrencyRange:  x.getCompactionConcurrency,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Experimental.SpanPolicyFunc = x.selectSpanPolicy
+	// Moves delete every entry, and all reads are of random titles, so these triggers would rewrite tables without end.
+	options.Experimental.TombstoneDenseCompactionThreshold = math.Inf(1)
+	options.Experimental.ReadSamplingMultiplier = -1
 	return options
 }
 
@@ -152,6 +160,16 @@ func compactAll(db *pebble.DB) error {
 func (x *Index) MeasureBytes() (byteCount uint64) {
 	_ = x.useDatabase(func(db *pebble.DB) error {
 		byteCount = uint64(db.Metrics().Total().TablesSize)
+		return nil
+	})
+	return byteCount
+}
+
+// MeasureCacheBytes returns the memory of the block cache and the memtables, which a build without cgo has in the Go heap.
+func (x *Index) MeasureCacheBytes() (byteCount int64) {
+	_ = x.useDatabase(func(db *pebble.DB) error {
+		metrics := db.Metrics()
+		byteCount = metrics.BlockCache.Size + int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize)
 		return nil
 	})
 	return byteCount

@@ -55,9 +55,13 @@ func joinRuns(runs []keyRun) (joined []keyRun) {
 
 // findMergeIndex returns the log index of the latest merge of title, or 0.
 func (tx *transaction) findMergeIndex(title segment.TitleVersion) (logIndex uint64) {
-	records, err := listPacks(tx.batch, title)
-	tx.recordError(err)
-	for _, record := range records {
+	scan := tx.batch.scans[title]
+	if scan == nil || !scan.hasPacks {
+		records, err := listPacks(tx.batch, title)
+		tx.recordError(err)
+		scan = &titleScan{packs: records}
+	}
+	for _, record := range scan.packs {
 		logIndex = max(logIndex, record.mergeIndex)
 	}
 	return failpoint.ChooseValue(failpoint.MergeForgetsCommits, logIndex, 0)

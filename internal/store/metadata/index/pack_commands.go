@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -86,25 +87,34 @@ func (c CommitPack) apply(tx *transaction) Result {
 	return Result{Outcome: Applied}
 }
 
-// listRunEntries returns the entries of the keys of record. One iterator costs a tenth of a lookup for each key.
 func (tx *transaction) listRunEntries(record PackRecord) (entries []model.Entry, isComplete bool) {
-	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) error {
-		for _, key := range record.ListKeys() {
-			encodedKey := encodeEntryKey(key)
-			if len(entries) == 0 || !iterator.Next() || !bytes.Equal(iterator.Key(), encodedKey) {
-				if !iterator.SeekPrefixGE(encodedKey) || !bytes.Equal(iterator.Key(), encodedKey) {
-					return nil
-				}
-			}
-			entry, err := model.DecodeEntryValue(key, iterator.Value())
-			if entries = append(entries, entry); err != nil {
-				return err
-			}
-		}
-		isComplete = true
-		return nil
+	if scan := tx.batch.scans[record.Title]; scan != nil && !scan.hasPacks && slices.Equal(scan.runs, record.runs) {
+		return scan.entries, scan.isComplete
+	}
+	tx.recordError(useIterator(tx.batch, nil, func(iterator *pebble.Iterator) (err error) {
+		entries, isComplete, err = readRunEntries(iterator, record)
+		return err
 	}))
 	return entries, isComplete
+}
+
+// readRunEntries returns the entries of the keys of record. One iterator costs a tenth of a lookup for each key.
+func readRunEntries(iterator *pebble.Iterator, record PackRecord) (entries []model.Entry, isComplete bool, _ error) {
+	keys := record.ListKeys()
+	entries = make([]model.Entry, 0, len(keys))
+	for _, key := range keys {
+		encodedKey := encodeEntryKey(key)
+		if len(entries) == 0 || !iterator.Next() || !bytes.Equal(iterator.Key(), encodedKey) {
+			if !iterator.SeekPrefixGE(encodedKey) || !bytes.Equal(iterator.Key(), encodedKey) {
+				return nil, false, iterator.Error()
+			}
+		}
+		entry, err := model.DecodeEntryValue(key, iterator.Value())
+		if entries = append(entries, entry); err != nil {
+			return nil, false, err
+		}
+	}
+	return entries, true, nil
 }
 
 // checkPackCommit decides the result of a commit of a pack that is a repetition, or that aborts the pack.

@@ -112,12 +112,8 @@ func decodeCurrentPack(iterator *pebble.Iterator) (PackRecord, error) {
 
 // ListPacks returns the packs of title. Objects only ever move into packs,
 // so a caller that reads the entries first misses none, but can see one twice.
-func (x *Index) ListPacks(title segment.TitleVersion) (records []PackRecord, err error) {
-	err = x.read(func(db *pebble.DB) (err error) {
-		records, err = listPacks(db, title)
-		return err
-	})
-	return records, err
+func (x *Index) ListPacks(title segment.TitleVersion) ([]PackRecord, error) {
+	return readValue(x, func(db *pebble.DB) ([]PackRecord, error) { return listPacks(db, title) })
 }
 
 func listPacks(reader pebble.Reader, title segment.TitleVersion) (records []PackRecord, err error) {

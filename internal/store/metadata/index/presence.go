@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
@@ -16,9 +15,6 @@ const (
 	blockLength = 64
 	// generationLength exceeds the number of tracks that are being encoded at once.
 	generationLength = 200_000
-	// Misses may wait for the disk, so they are read in parallel.
-	maxLoadGoroutines     = 8
-	minBlocksPerGoroutine = 8
 )
 
 // presence is what a Commit has to know about a block of keys.
@@ -35,8 +31,32 @@ type presenceCache struct {
 	current, previous map[segment.Key]presence
 	// retired holds the titles whose blocks may have been cached before their retirement.
 	retired map[segment.TitleVersion]bool
-	// totals spares most commits the read of their title's record.
-	totals map[segment.TitleVersion]*Totals
+	// totals and previousTotals are the generations that spare most commits the read of their title's record.
+	totals, previousTotals map[segment.TitleVersion]*Totals
+}
+
+// rotateGenerations runs between transactions, when the database holds every cached value.
+func (c *presenceCache) rotateGenerations() {
+	maxLength := failpoint.ChooseValue(failpoint.SmallBuffers, generationLength, 100)
+	if c.current == nil || len(c.retired) >= maxLength {
+		*c = presenceCache{current: map[segment.Key]presence{}, retired: map[segment.TitleVersion]bool{}}
+	} else if len(c.current) >= maxLength {
+		c.current, c.previous = map[segment.Key]presence{}, c.current
+	}
+	if c.totals == nil || len(c.totals) >= maxLength {
+		c.totals, c.previousTotals = map[segment.TitleVersion]*Totals{}, c.totals
+	}
+}
+
+// findTotals returns nil unless title is cached. It then is in the current generation.
+func (c *presenceCache) findTotals(title segment.TitleVersion) *Totals {
+	totals := c.totals[title]
+	if totals == nil {
+		if totals = c.previousTotals[title]; totals != nil {
+			c.totals[title] = totals
+		}
+	}
+	return totals
 }
 
 // locateInBlock returns the first key of the block of key, and the bit of key.
@@ -46,15 +66,8 @@ func locateInBlock(key segment.Key) (block segment.Key, bit uint64) {
 	return key, 1 << offset
 }
 
-// loadBlocks puts the blocks of all Commit commands in entries into the current generation.
-func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry, hasPacks bool) error {
-	maxLength := failpoint.ChooseValue(failpoint.SmallBuffers, generationLength, 100)
-	if c.current == nil || len(c.retired) >= maxLength {
-		*c = presenceCache{current: map[segment.Key]presence{}, retired: map[segment.TitleVersion]bool{}}
-	} else if len(c.current) >= maxLength {
-		c.current, c.previous = map[segment.Key]presence{}, c.current
-	}
-	var misses []blockRead
+// listMisses puts the blocks of all Commit commands in entries into the current generation. The caller must load the result.
+func (c *presenceCache) listMisses(entries []LogEntry, hasPacks bool) (misses []*blockRead) {
 	addBlock := func(key segment.Key) {
 		block, _ := locateInBlock(key)
 		if _, isCurrent := c.current[block]; isCurrent {
@@ -62,7 +75,7 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry, hasPacks b
 		}
 		var isCached bool
 		if c.current[block], isCached = c.previous[block]; !isCached {
-			misses = append(misses, blockRead{block: block, firstKey: encodeEntryKey(block), hasPacks: hasPacks})
+			misses = append(misses, &blockRead{block: block, firstKey: encodeEntryKey(block), hasPacks: hasPacks})
 		}
 	}
 	for _, entry := range entries {
@@ -74,11 +87,7 @@ func (c *presenceCache) loadBlocks(db *pebble.DB, entries []LogEntry, hasPacks b
 			}
 		}
 	}
-	err := readBlocks(db, misses)
-	for _, miss := range misses {
-		c.current[miss.block] = miss.presence
-	}
-	return err
+	return misses
 }
 
 type blockRead struct {
@@ -86,25 +95,6 @@ type blockRead struct {
 	firstKey []byte
 	hasPacks bool
 	presence
-}
-
-func readBlocks(db *pebble.DB, reads []blockRead) error {
-	// In key order, consecutive seeks reuse open tables.
-	slices.SortFunc(reads, func(left, right blockRead) int { return bytes.Compare(left.firstKey, right.firstKey) })
-	var readers errgroup.Group
-	for group := range slices.Chunk(reads, max(minBlocksPerGoroutine, len(reads)/maxLoadGoroutines+1)) {
-		readers.Go(func() error {
-			return useIterator(db, titleIterOptions, func(iterator *pebble.Iterator) error {
-				for offset := range group {
-					if err := group[offset].readPresence(iterator); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		})
-	}
-	return readers.Wait()
 }
 
 func (r *blockRead) readPresence(iterator *pebble.Iterator) error {

@@ -47,12 +47,8 @@ func (x *Index) Lookup(key segment.Key) (entry model.Entry, err error) {
 }
 
 // GetTitle returns the ID and the last-watched time that are recorded for version.
-func (x *Index) GetTitle(version segment.TitleVersion) (title Title, err error) {
-	err = x.read(func(db *pebble.DB) (err error) {
-		title, err = getTitle(db, version)
-		return err
-	})
-	return title, err
+func (x *Index) GetTitle(version segment.TitleVersion) (Title, error) {
+	return readValue(x, func(db *pebble.DB) (Title, error) { return getTitle(db, version) })
 }
 
 // FindTitleID returns the ID that version, or another stored or retired version with its hash, has recorded, or "".
@@ -239,6 +235,15 @@ func (x *Index) read(use func(*pebble.DB) error) error {
 		}
 		return use(db)
 	})
+}
+
+// readValue is Index.read for a function with one result.
+func readValue[T any](x *Index, get func(*pebble.DB) (T, error)) (value T, err error) {
+	err = x.read(func(db *pebble.DB) (err error) {
+		value, err = get(db)
+		return err
+	})
+	return value, err
 }
 
 // useIterator also returns the error that ended the iteration, if any.

@@ -39,12 +39,8 @@ func (c SetRetention) apply(tx *transaction) Result {
 }
 
 // GetRetention returns the latest SetRetention, or its zero value.
-func (x *Index) GetRetention() (retention SetRetention, err error) {
-	err = x.read(func(db *pebble.DB) (err error) {
-		retention, err = getRetention(db)
-		return err
-	})
-	return retention, err
+func (x *Index) GetRetention() (SetRetention, error) {
+	return readValue(x, func(db *pebble.DB) (SetRetention, error) { return getRetention(db) })
 }
 
 func getRetention(reader pebble.Reader) (SetRetention, error) {

@@ -56,12 +56,8 @@ func getTotals(reader pebble.Reader, title segment.TitleVersion) (Totals, error)
 }
 
 // GetTotals returns the zero value for a title version that is unknown or retired.
-func (x *Index) GetTotals(title segment.TitleVersion) (totals Totals, err error) {
-	err = x.read(func(db *pebble.DB) (err error) {
-		totals, err = getTotals(db, title)
-		return err
-	})
-	return totals, err
+func (x *Index) GetTotals(title segment.TitleVersion) (Totals, error) {
+	return readValue(x, func(db *pebble.DB) (Totals, error) { return getTotals(db, title) })
 }
 
 // GetUsage returns the sum of Totals.Usage over all title versions, which is read-only. It does not block.
@@ -69,7 +65,7 @@ func (x *Index) GetUsage() model.Usage { return *x.usage.Load() }
 
 // loadTotals returns the cached totals of title, which only updateTotals may change.
 func (tx *transaction) loadTotals(title segment.TitleVersion) *Totals {
-	totals := tx.presence.totals[title]
+	totals := tx.presence.findTotals(title)
 	if totals == nil {
 		stored, err := getTotals(tx.batch, title)
 		tx.recordError(err)
@@ -132,11 +128,9 @@ func (tx *transaction) saveTitleTotals() {
 }
 
 func (x *Index) newTransaction(db *pebble.DB, state *model.State, usage model.Usage) *transaction {
-	if len(x.presence.totals) >= generationLength || x.presence.totals == nil {
-		x.presence.totals = map[segment.TitleVersion]*Totals{}
-	}
+	x.presence.rotateGenerations()
 	return &transaction{
-		batch: db.NewIndexedBatch(), state: *state, presence: &x.presence,
+		batch: newPrefetchingBatch(db), state: *state, presence: &x.presence,
 		usage: slices.Clone(usage), changedTotals: map[segment.TitleVersion]*Totals{},
 	}
 }

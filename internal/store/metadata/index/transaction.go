@@ -25,11 +25,11 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 				x.presence = presenceCache{}
 			}
 		}()
-		if err := x.presence.loadBlocks(db, entries, x.GetState().ColdTier.PackCount > 0); err != nil {
-			return err
-		}
 		tx := x.newTransaction(db, x.GetState(), x.GetUsage())
 		defer tx.batch.Close()
+		if err := tx.prefetch(db, entries); err != nil {
+			return err
+		}
 		for _, entry := range entries {
 			results = append(results, tx.applyEntry(entry))
 		}
@@ -54,7 +54,7 @@ func (x *Index) Apply(entries []LogEntry) (results [][]Result, changes Changes, 
 // transaction is the state of one call of Apply. Its methods record the first
 // I/O error in err, which discards the transaction.
 type transaction struct {
-	batch *pebble.Batch
+	batch prefetchingBatch
 	state model.State
 	// presence covers the key of every Commit.
 	presence      *presenceCache
@@ -84,10 +84,14 @@ func (tx *transaction) applyEntry(entry LogEntry) []Result {
 func (tx *transaction) recordError(err error) { tx.err = cmp.Or(tx.err, err) }
 
 func (tx *transaction) put(key, value []byte) {
+	tx.batch.invalidateKey(key)
 	tx.recordError(tx.batch.Set(key, value, nil))
 }
 
-func (tx *transaction) delete(key []byte) { tx.recordError(tx.batch.Delete(key, nil)) }
+func (tx *transaction) delete(key []byte) {
+	tx.batch.invalidateKey(key)
+	tx.recordError(tx.batch.Delete(key, nil))
+}
 
 func (tx *transaction) putEntry(entry model.Entry) {
 	tx.put(encodeEntryKey(entry.Key), entry.AppendValue(make([]byte, 0, 256)))

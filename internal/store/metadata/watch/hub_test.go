@@ -123,3 +123,20 @@ func TestVersionWithoutEntriesGetsNoRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, index.NotFound, results[0].Outcome)
 }
+
+func TestTouchThatCommitsAfterItsTimeoutIsNotRepeated(t *testing.T) {
+	n := newTestNode(t)
+	var proposalCount atomic.Int64
+	n.Propose = func(ctx context.Context, commands ...index.Command) ([]index.Result, error) {
+		proposalCount.Add(1)
+		_, err := n.applyCommands(ctx, commands...)
+		return nil, errors.Join(err, context.DeadlineExceeded)
+	}
+	hub, err := watch.NewHub(n.Config)
+	require.NoError(t, err)
+	hub.MarkWatched(oldTitle.TitleVersion)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	hub.Run(ctx)
+	require.LessOrEqual(t, proposalCount.Load(), int64(1))
+}

@@ -105,6 +105,7 @@ func (r *recorder) takeBatch() (touches []index.TouchTitle, callbacks []func()) 
 
 func (r *recorder) recordBatch(ctx context.Context) {
 	touches, callbacks := r.takeBatch()
+	touches = slices.DeleteFunc(touches, r.removeIfCommitted)
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if len(touches) > 0 && r.commitTouches(ctx, touches) != nil {
@@ -117,6 +118,20 @@ func (r *recorder) recordBatch(ctx context.Context) {
 	for _, callback := range callbacks {
 		callback()
 	}
+}
+
+// removeIfCommitted reports whether the index holds touch, whose earlier attempt has timed out. Repeating
+// such touches would by itself keep the latency of commits above attemptTimeout.
+func (r *recorder) removeIfCommitted(touch index.TouchTitle) bool {
+	if !r.saved[touch.Title] {
+		return false
+	}
+	title, err := r.Index.GetTitle(touch.Title)
+	if err != nil || title.WatchedAt.Unix() < touch.WatchedAt.Unix() || title.ID != cmp.Or(touch.TitleID, title.ID) {
+		return false
+	}
+	r.removePending(touch)
+	return true
 }
 
 // recordPending commits all watch times that were pending at the time of the call.
@@ -140,6 +155,11 @@ func (r *recorder) commitTouches(ctx context.Context, touches []index.TouchTitle
 	if _, err := r.Propose(ctx, commands...); err != nil {
 		return err
 	}
+	r.removePending(touches...)
+	return nil
+}
+
+func (r *recorder) removePending(touches ...index.TouchTitle) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, touch := range touches {
@@ -147,7 +167,6 @@ func (r *recorder) commitTouches(ctx context.Context, touches []index.TouchTitle
 			delete(r.pending, touch.Title)
 		}
 	}
-	return nil
 }
 
 func (r *recorder) saveTitles(touches []index.TouchTitle) error {

@@ -142,12 +142,14 @@ func (q *Queue) AddHeldBytes(byteCount int) {
 	q.grantTransfersLocked()
 }
 
-// ReserveBytes keeps the limit on the bytes in transit at byteCount or more, until the next call.
+// ReserveBytes keeps the limit on the bytes in transit at byteCount or more, until the next call, except during a drain.
 func (q *Queue) ReserveBytes(byteCount float64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.reservedBytes = min(byteCount, maxLimitBytes)
-	q.limitBytes = max(q.limitBytes, q.reservedBytes)
+	if time.Now().After(q.drainEndTime) {
+		q.reservedBytes = min(byteCount, maxLimitBytes)
+		q.limitBytes = max(q.limitBytes, q.reservedBytes)
+	}
 }
 
 // DrainLink shortens the queue of the link, if it has one, for duration.
@@ -156,6 +158,7 @@ func (q *Queue) DrainLink(duration time.Duration) {
 	defer q.mutex.Unlock()
 	if !q.isLinkPrompt && time.Now().After(q.drainEndTime) {
 		q.limitBytes, q.drainEndTime = max(drainedShare*q.limitBytes, minLimitBytes), time.Now().Add(duration)
+		q.reservedBytes = 0
 	}
 }
 

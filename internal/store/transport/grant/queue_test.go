@@ -78,8 +78,10 @@ func TestDrainLowersTheLimitOfAQueueingLinkForItsDuration(t *testing.T) {
 		q.Tick(0)
 		q.DrainLink(time.Second)
 		require.Equal(t, limitBytes, q.Tick(targetDelay).LimitBytes)
+		q.ReserveBytes(limitBytes)
 		q.DrainLink(time.Second)
 		q.DrainLink(time.Second)
+		q.ReserveBytes(limitBytes)
 		var transfers [3]*Transfer
 		for index := range transfers {
 			transfers[index] = addTransfer(q.NewPeer(), limitBytes, storepb.Priority_URGENT, 0)

@@ -45,16 +45,21 @@ type electionTimer struct {
 	unansweredTick int
 	// electionCount is the number of candidacies and votes since there was a leader.
 	electionCount int
-	// Until precedenceTick, this node's own pre-vote is in flight.
 	// rivals are the nodes to which this node has yielded since its own last campaign.
-	precedenceTick int
-	rivals         model.NodeSet
+	rivals model.NodeSet
+	// predecessors are the nodes whose delays campaignTick includes. Those of the disconnected ones are skipped.
+	predecessors, disconnected model.NodeSet
+	// preVotes holds the grants that have arrived since this node's last campaign.
+	preVotes []*raftpb.Message
 }
 
 // ReportDisconnect states that the connection from a peer has closed, as it does
 // when the process is killed. It starts an election without the leader timeout.
 func (r *Replica) ReportDisconnect(id model.NodeID) {
-	if r.voter != nil && id != r.ID && r.voter.getLeader() == id {
+	if r.voter == nil || id == r.ID {
+		return
+	}
+	if r.voter.election.disconnected |= model.NewNodeSet(id); r.voter.getLeader() == id {
 		r.voter.suspectLeader()
 	}
 }
@@ -66,17 +71,22 @@ func (r *Replica) Drain() { r.isDraining = true }
 // the old leader. With f nodes down every vote is needed, so two candidates both fail.
 func (v *voter) suspectLeader() {
 	ids := v.state.GetMemberSet().ListIDs()
-	rank := (slices.Index(ids, v.ID) - slices.Index(ids, v.getLeader()) + len(ids)) % len(ids)
-	v.election.campaignTick = v.tick + rank*campaignStepTicks
+	ownIndex := slices.Index(ids, v.ID) + len(ids)
+	rank := (ownIndex - slices.Index(ids, v.getLeader())) % len(ids)
+	v.election.campaignTick, v.election.predecessors = v.tick+rank*campaignStepTicks, 0
+	for distance := range rank {
+		v.election.predecessors |= model.NewNodeSet(ids[(ownIndex-1-distance)%len(ids)])
+	}
 	v.election.suspect = v.getLeader()
 	_ = v.raft.ForgetLeader() // Always nil.
 }
 
-// arbitratePreVote reports whether Raft should see the request. On busy links, messages take longer than
-// a campaign delay, so campaigns overlap. The longer log wins, and then the lower ID. A node yields
+// arbitratePreVote decides whether this node yields to the sender. On busy links, messages take longer than
+// a campaign delay, so campaigns overlap. The longer log wins, and then the lower ID. The winner grants the pre-vote too:
+// its own request precedes that answer on the stream, so the sender has yielded by then, whatever the delay. A node yields
 // to each only once between its own campaigns, so a rival that cannot win does not block the election.
 // It does not yield to the failed leader, which may be unable to receive votes.
-func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
+func (v *voter) arbitratePreVote(request *raftpb.Message) {
 	if model.NodeID(request.GetFrom()) == v.getLeader() && request.GetTerm() > v.raft.BasicStatus().GetTerm() {
 		v.suspectLeader() // It has stepped down.
 	} else if v.getLeader() != 0 && v.election.overdueTicks >= maxOverdueTicks {
@@ -84,16 +94,15 @@ func (v *voter) arbitratePreVote(request *raftpb.Message) bool {
 	}
 	order := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(v.Storage.Log.GetMetadata().Last)
 	if v.getLeader() != 0 || order < 0 || model.NodeID(request.GetFrom()) == v.election.suspect {
-		return true
+		return
 	}
-	if order == 0 && v.tick < v.election.precedenceTick && model.NodeID(request.GetFrom()) > v.ID {
-		return false
+	if order == 0 && v.isCollectingPreVotes() && model.NodeID(request.GetFrom()) > v.ID {
+		return
 	}
 	if rival := model.NodeID(request.GetFrom()); !v.election.rivals.Contains(rival) {
-		v.election.rivals |= model.NewNodeSet(rival)
+		v.election.rivals, v.election.predecessors = v.election.rivals|model.NewNodeSet(rival), 0
 		v.election.campaignTick = max(v.election.campaignTick, v.tick+yieldTicks+int(v.ID)*campaignStepTicks)
 	}
-	return true
 }
 
 func (v *voter) postponeCampaign() {
@@ -101,10 +110,11 @@ func (v *voter) postponeCampaign() {
 	if v.election.electionCount > 0 {
 		minTicks = max(minTicks, yieldTicks)
 	}
-	v.election.campaignTick = v.tick + minTicks + v.Random.IntN(minTicks)
+	v.election.campaignTick, v.election.predecessors = v.tick+minTicks+v.Random.IntN(minTicks), 0
 }
 
 func (v *voter) advanceElection() {
+	skippedTicks := (v.election.predecessors & v.election.disconnected).Len() * campaignStepTicks
 	switch {
 	case v.getLeader() != 0:
 		if v.tick-v.election.contactTick >= leaderTimeoutTicks {
@@ -112,11 +122,28 @@ func (v *voter) advanceElection() {
 		}
 	case v.writer.isBusy: // A vote is not sent until it is durable.
 		v.election.campaignTick++
-	case v.tick >= v.election.campaignTick && !v.isDraining:
-		_ = v.raft.Campaign() // Always nil.
-		v.election.precedenceTick, v.election.rivals = v.tick+campaignRetryTicks, 0
-		v.postponeCampaign()
+	case v.tick+skippedTicks >= v.election.campaignTick && !v.isDraining:
+		v.startCampaign()
 	}
+}
+
+func (v *voter) isCollectingPreVotes() bool {
+	return v.raft.BasicStatus().RaftState == raft.StatePreCandidate && v.election.rivals == 0
+}
+
+// startCampaign counts the pre-votes of the previous campaign again. Raft discards them,
+// so a candidate that needs a node with a round trip above campaignRetryTicks would start over each time.
+func (v *voter) startCampaign() {
+	preVotes := v.election.preVotes
+	if !v.isCollectingPreVotes() {
+		preVotes = nil
+	}
+	_ = v.raft.Campaign() // Always nil.
+	for _, preVote := range preVotes {
+		_ = v.raft.Step(preVote) // A response cannot be refused.
+	}
+	v.election.rivals, v.election.preVotes = 0, nil
+	v.postponeCampaign()
 }
 
 // measureOverdueTicks is called for each Raft message. It returns the time for which a leader has heard no majority.
@@ -138,11 +165,16 @@ func (v *voter) measureOverdueTicks() int {
 }
 
 func (v *voter) observeMessage(message *raftpb.Message, overdueTicks int) {
+	v.election.disconnected &^= model.NewNodeSet(model.NodeID(message.GetFrom()))
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if model.NodeID(message.GetFrom()) == v.election.leader {
 			v.election.contactTick = max(v.election.contactTick, v.tick-overdueTicks)
 			v.election.overdueTicks = overdueTicks
+		}
+	case raftpb.MsgPreVoteResp:
+		if !message.GetReject() && v.isCollectingPreVotes() {
+			v.election.preVotes = append(v.election.preVotes, message)
 		}
 	case raftpb.MsgVote:
 		if v.raft.BasicStatus().GetVote() == message.GetFrom() {

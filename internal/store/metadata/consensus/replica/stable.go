@@ -25,12 +25,13 @@ func (s *stability) observeMessage(message *consensuspb.Message) {
 }
 
 // advanceStableIndex reports a newly synced commit index to the leader, which announces each new stable index.
+// While proposals wait, the leader's next entry follows its apply, and carries the stable index like every message.
 func (v *voter) advanceStableIndex() {
 	s, synced := &v.stability, v.Storage.Log.GetMetadata().Commit
 	if leader := v.getLeader(); synced > s.syncedCommits[v.ID] && leader != 0 && leader != v.ID {
 		v.sendMessage(leader, &consensuspb.Message{})
 	}
-	if v.updateStableIndex(); s.index > s.announcedIndex && v.isLeader() {
+	if v.updateStableIndex(); s.index > s.announcedIndex && v.isLeader() && len(v.proposals.waiting) == 0 {
 		s.announcedIndex = s.index
 		for _, id := range (v.state.GetMemberSet() &^ model.NewNodeSet(v.ID)).ListIDs() {
 			v.sendMessage(id, &consensuspb.Message{})
@@ -65,7 +66,7 @@ func (r *Replica) countApplicableEntries(entries []*raftpb.Entry) int {
 	if r.voter == nil || r.state.GetFaultTolerance() == 0 {
 		return len(entries)
 	}
-	if r.voter.getLeader() == 0 && r.mayHavePendingMemberChange() {
+	if r.voter.isElectionBlocked() && r.mayHaveElectorate() {
 		return len(entries)
 	}
 	for count, entry := range entries {
@@ -76,10 +77,33 @@ func (r *Replica) countApplicableEntries(entries []*raftpb.Entry) int {
 	return len(entries)
 }
 
-// mayHavePendingMemberChange reports whether the committed entries may include an unapplied change of the members, before which
-// Raft starts no election. Raft withholds the entries after maxApplyBytes, so their types are unknown.
-func (r *Replica) mayHavePendingMemberChange() bool {
-	pending := r.applier.entries
-	return slices.ContainsFunc(pending, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }) ||
-		pending[len(pending)-1].GetIndex() < min(r.writer.next.HardState.Commit, r.Storage.Log.GetMetadata().Last.Index)
+// isElectionBlocked reports whether there is no leader, and the committed entries may include an unapplied change of the
+// members, before which Raft starts no election. Raft withholds the entries after maxApplyBytes, so their types are unknown.
+func (v *voter) isElectionBlocked() bool {
+	pending := v.applier.entries
+	return len(pending) > 0 && v.getLeader() == 0 &&
+		(slices.ContainsFunc(pending, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }) ||
+			pending[len(pending)-1].GetIndex() < min(v.writer.next.HardState.Commit, v.Storage.Log.GetMetadata().Last.Index))
+}
+
+// mayHaveElectorate reports whether the voters in contact may be a majority, before or after a change of one member.
+// A recovering peer has no vote, and copies the commit index instead.
+func (r *Replica) mayHaveElectorate() bool {
+	voterCount := 1
+	for id, peer := range r.peers {
+		isVoter := peer.lastMessageTick > peer.pollTick+2*pollTicks
+		if model.NodeID(id) != r.ID && isVoter && r.tick-peer.lastMessageTick < leaderTimeoutTicks {
+			voterCount++
+		}
+	}
+	return 2*voterCount >= len(r.state.Members)
+}
+
+// announceBlockedElection replaces the pre-votes from which peers would learn of this voter and its synced commit index.
+func (v *voter) announceBlockedElection() {
+	if v.tick%pollTicks == 0 && v.isElectionBlocked() {
+		for _, id := range (v.getKnownNodes() &^ model.NewNodeSet(v.ID)).ListIDs() {
+			v.sendMessage(id, &consensuspb.Message{})
+		}
+	}
 }

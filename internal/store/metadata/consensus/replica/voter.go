@@ -65,6 +65,7 @@ func (v *voter) handleTick() {
 		v.transferLeadershipIfNeeded()
 	} else {
 		v.advanceElection()
+		v.announceBlockedElection()
 	}
 	if v.NeedsEpoch() && v.isLeader() && v.tick%pollTicks == 0 {
 		v.proposeEpoch()
@@ -115,8 +116,8 @@ func (v *voter) handleMessage(encoded []byte, overdueTicks int) {
 	if message.GetType() == raftpb.MsgProp && v.NeedsEpoch() {
 		return
 	}
-	if message.GetType() == raftpb.MsgPreVote && !v.arbitratePreVote(message) {
-		return
+	if message.GetType() == raftpb.MsgPreVote {
+		v.arbitratePreVote(message)
 	}
 	if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && v.election.rivals != 0 {
 		return // This node has yielded, and a second candidate would split the votes.

@@ -167,7 +167,7 @@ func (sim *cluster) transmit(address string, message *consensuspb.Message) {
 			process.execute(func() { process.replica.Step(message) })
 		}
 	}
-	sim.schedule(sim.drawLatency(), deliver)
+	sim.schedule(receiver.getQueueDelay()+sim.drawLatency(), deliver)
 	if sim.drawBool(sim.duplicationRate) {
 		sim.schedule(sim.drawLatency(), deliver)
 	}

@@ -137,6 +137,7 @@ func TestScenarioUndeclaredCopyOfRemovedNodesExits(t *testing.T) {
 			former, latest := sim.nodes[:3], sim.nodes[3:]
 			sim.runFor(time.Second)
 			sim.isolateNodes(newNodeSet(latest...))
+			sim.runFor(10 * time.Millisecond) // A removal notice in transit would reach the copies.
 			live := sim.checker
 			sim.checker = i.backup.checker
 			for _, n := range latest {

@@ -215,17 +215,35 @@ func TestMajorityServesAnEntryThatARecoveringNodeHasServed(t *testing.T) {
 	require.NoError(t, symptom)
 }
 
+// proposeCrashedMember begins the addition of a fourth node, which then crashes. It returns the three members, the leader first.
+func (sim *cluster) proposeCrashedMember() []*node {
+	nodes := sim.listNodesFromLeader()
+	sim.addNode(4)
+	leader, added := nodes[0].process, sim.nodes[3]
+	sim.runFor(time.Second)
+	leader.execute(func() { requireNoError(leader.replica.ProposeMember(added.id, added.getAddress(), 0)) })
+	added.crash()
+	return nodes
+}
+
 func TestMajorityServesAnEntryThatWasAppliedWithAChangeOfTheMembers(t *testing.T) {
+	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		requireNoError(sim.checkEntriesAfterStaggeredCrash(sim.proposeCrashedMember()))
+	})
+	require.NoError(t, violation)
+}
+
+// The former leader must apply the change to campaign, and the follower that it hears never learns the commit index.
+func TestMajorityServesAnEntryThatWasAppliedToUnblockAnElection(t *testing.T) {
 	var symptom error
 	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
-		nodes := sim.listNodesFromLeader()
-		sim.addNode(4)
-		leader, added := nodes[0].process, sim.nodes[3]
-		sim.runFor(time.Second)
-		leader.execute(func() { requireNoError(leader.replica.ProposeMember(added.id, added.getAddress(), 0)) })
-		added.crash()
-		symptom = sim.checkEntriesAfterStaggeredCrash(nodes)
-		require.Positive(t, leader.storage.Index.GetState().AbortIndex, "the command was not applied")
+		nodes := sim.proposeCrashedMember()
+		sim.blockLinks(newNodeSet(nodes[0]), newNodeSet(nodes[1:]...)) // The change is already in transit.
+		logIndex := sim.commitUnstableCommand(nodes[0], nodes[2:])
+		sim.requireProgress("the command", func() bool { return nodes[0].getAppliedIndex() >= logIndex })
+		nodes[0].crash()
+		nodes[1].crash()
+		symptom = sim.checkEntryAfterRestart(nodes[1:], logIndex)
 	})
 	require.NoError(t, violation)
 	knownbug.Expect(t, symptom)

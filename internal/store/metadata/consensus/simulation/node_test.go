@@ -41,6 +41,8 @@ type node struct {
 	// reuseCount is the number of times that the operator has given id to a new node.
 	reuseCount       int
 	diskStallEndTime time.Duration
+	// queueEndTime is the time at which the inbound link has delivered its current queue.
+	queueEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
 	ignoredRepliers model.NodeSet
 }
@@ -72,6 +74,8 @@ func (sim *cluster) addNode(peerCount int) {
 }
 
 func (n *node) getAddress() string { return n.peers[n.id] }
+
+func (n *node) getQueueDelay() time.Duration { return max(n.queueEndTime-n.now, 0) }
 
 func (n *node) getStatus() replica.Status {
 	if n.process == nil {
@@ -117,7 +121,8 @@ func (n *node) kill() {
 	n.crash()
 	for _, peer := range n.nodes {
 		if p := peer.process; p != nil {
-			n.schedule(2*time.Millisecond+n.drawLatency(), func() { p.execute(func() { p.replica.ReportDisconnect(n.id) }) })
+			delay := peer.getQueueDelay() + 2*time.Millisecond + n.drawLatency()
+			n.schedule(delay, func() { p.execute(func() { p.replica.ReportDisconnect(n.id) }) })
 		}
 	}
 }
