@@ -38,7 +38,7 @@ linters:
             - pkg: github.com/dimora/playhead/internal/source
         roles:
           list-mode: lax
-          files: ["**/internal/gateway/**", "**/internal/scheduler/**", "**/internal/store/**", "**/internal/worker/**", "!$test"]
+          files: ["**/internal/gateway/**", "**/internal/scheduler/**", "**/internal/store/**", "**/internal/worker/**", "!$test", "!**/schedulertest/**"]
           deny:
             - pkg: github.com/dimora/playhead/internal/gateway$
             - pkg: github.com/dimora/playhead/internal/scheduler$

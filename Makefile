@@ -17,7 +17,7 @@ GOTESTSUM := .tools/$(GOTESTSUM_VERSION)/gotestsum
 export VERSION_FLAG = -X github.com/dimora/playhead/internal/buildinfo.version=$(VERSION)
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "$(VERSION_FLAG)"
 NODE_MODULES := web/node_modules/.package-lock.json
-WEB_LIBRARIES := web/assets/vendor/media-chrome.js
+HLS_MODULE := web/assets/vendor/hls.js
 CONCURRENT_PACKAGES := ./client $(addprefix ./internal/,gateway/... worker/... source/... store/data/... store/storeclient \
 	store/transport/... store/metadata/consensus store/metadata/watch scheduler scheduler/schedulerclient rpc/... provenance hedge fairshare)
 
@@ -26,7 +26,7 @@ export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 
 .PHONY: build encoder install demo demo-build demo-programs precompile test race race-packages race-cluster lint dist
 
-build: $(WEB_LIBRARIES) encoder
+build: $(HLS_MODULE) encoder
 	$(GO_BUILD) -o bin/ ./cmd/...
 
 encoder:
@@ -41,7 +41,7 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
-test: $(WEB_LIBRARIES) $(GOTESTSUM) encoder
+test: $(HLS_MODULE) $(GOTESTSUM) encoder
 	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
 	$(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/packages.json -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
 	$(GOTESTSUM) --format testname --jsonfile $(RESULTS_DIRECTORY)/e2e.json -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
@@ -49,10 +49,10 @@ test: $(WEB_LIBRARIES) $(GOTESTSUM) encoder
 race: race-packages race-cluster
 
 # The tests of package store measure throughput, which the race detector reduces. The cluster runs that code instead.
-race-packages: $(WEB_LIBRARIES) $(GOTESTSUM)
+race-packages: $(HLS_MODULE) $(GOTESTSUM)
 	$(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/race.json -- -race $(CONCURRENT_PACKAGES)
 
-race-cluster: $(WEB_LIBRARIES) $(GOTESTSUM)
+race-cluster: $(HLS_MODULE) $(GOTESTSUM)
 	$(GOTESTSUM) --jsonfile $(RESULTS_DIRECTORY)/race-e2e.json -- -race -count=1 -run TestClusterUnderLoadHasNoDataRace ./e2e
 
 lint: $(GOLANGCI_LINT) $(NODE_MODULES) encoder
@@ -62,10 +62,10 @@ lint: $(GOLANGCI_LINT) $(NODE_MODULES) encoder
 	ruff check --no-cache e2e/knownbugs
 	shellcheck .ci/run $(shell git ls-files '*.sh')
 
-dist: $(WEB_LIBRARIES)
+dist: $(HLS_MODULE)
 	scripts/build-archives.sh "$(DIST_DIRECTORY)" "$(VERSION)" $(PLATFORMS)
 
-# Go compiles while the other programs are downloaded. The second build only embeds the libraries of the player.
+# Go compiles while the other programs are downloaded. The second build only embeds hls.js.
 demo-build:
 	$(MAKE) --no-print-directory --jobs 2 precompile demo-programs
 	$(GO_BUILD) -o bin/ ./cmd/playhead
@@ -73,19 +73,17 @@ demo-build:
 precompile:
 	$(GO_BUILD) -o bin/ ./cmd/playhead
 
-demo-programs: $(WEB_LIBRARIES)
+demo-programs: $(HLS_MODULE)
 	scripts/install-programs.sh ffmpeg
 	scripts/build-encoder.sh bin
 
 $(DEMO_DIRECTORY)/archive: | demo-build
 	scripts/create-demo-archive.sh bin/playhead $(DEMO_DIRECTORY)
 
-$(WEB_LIBRARIES): $(NODE_MODULES)
+$(HLS_MODULE): $(NODE_MODULES)
 	mkdir -p $(@D)
 	cp web/node_modules/hls.js/LICENSE $(@D)/hls-license.txt
-	cp web/node_modules/hls.js/dist/hls.min.mjs $(@D)/hls.js
-	cp web/node_modules/media-chrome/LICENSE $(@D)/media-chrome-license.txt
-	cp web/node_modules/media-chrome/dist/iife/index.js $@
+	cp web/node_modules/hls.js/dist/hls.min.mjs $@
 
 $(NODE_MODULES): web/package-lock.json
 	scripts/install-programs.sh npm

@@ -76,7 +76,6 @@ paths:
         - $ref: "#/components/parameters/first_height"
         - $ref: "#/components/parameters/max_bitrate"
         - $ref: "#/components/parameters/audio"
-        - $ref: "#/components/parameters/burn"
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: {$ref: "#/components/responses/Problem"}
@@ -93,7 +92,6 @@ paths:
         - $ref: "#/components/parameters/first_height"
         - $ref: "#/components/parameters/max_bitrate"
         - $ref: "#/components/parameters/audio"
-        - $ref: "#/components/parameters/burn"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/encoded.m3u8:
@@ -108,7 +106,6 @@ paths:
         - $ref: "#/components/parameters/first_height"
         - $ref: "#/components/parameters/max_bitrate"
         - $ref: "#/components/parameters/audio"
-        - $ref: "#/components/parameters/burn"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/all.m3u8:
@@ -123,45 +120,7 @@ paths:
         - $ref: "#/components/parameters/first_height"
         - $ref: "#/components/parameters/max_bitrate"
         - $ref: "#/components/parameters/audio"
-        - $ref: "#/components/parameters/burn"
       responses: {"200": {$ref: "#/components/responses/Playlist"}, default: {$ref: "#/components/responses/Problem"}}
-
-  /v1/titles/{id}/poster.jpg:
-    get:
-      operationId: getPoster
-      summary: Get the keyframe at a tenth of the title. The default height is 720.
-      parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/height"}]
-      responses: &imageResponses
-        "200": {$ref: "#/components/responses/Image"}
-        "206": {$ref: "#/components/responses/Image"}
-        "304": {description: If-None-Match lists the ETag.}
-        default: {$ref: "#/components/responses/Problem"}
-
-  /v1/titles/{id}/thumbnail.jpg:
-    get:
-      operationId: getThumbnail
-      summary: Get the keyframe of the storyboard cue that covers a time. The default height is 360.
-      parameters:
-        - $ref: "#/components/parameters/id"
-        - $ref: "#/components/parameters/height"
-        - {name: time, in: query, required: true, description: Seconds., schema: {type: number, minimum: 0}}
-      responses: *imageResponses
-
-  /v1/titles/{id}/storyboard.vtt:
-    get:
-      operationId: getStoryboard
-      summary: Get a cue for each preview. It starts at the time of its keyframe, and its text is IMAGE#xywh=0,0,WIDTH,HEIGHT.
-      parameters:
-        - $ref: "#/components/parameters/id"
-        - {name: level, in: query, description: "coarse selects at most 16 cues.", schema: {type: string, enum: [fine, coarse]}}
-      responses: {"200": {$ref: "#/components/responses/WebVTT"}, default: {$ref: "#/components/responses/Problem"}}
-
-  /v1/titles/{id}/chapters.vtt:
-    get:
-      operationId: getChapters
-      summary: Get a cue for each chapter, with its name as escaped text. A title without chapters answers 404.
-      parameters: [{$ref: "#/components/parameters/id"}]
-      responses: {"200": {$ref: "#/components/responses/WebVTT"}, default: {$ref: "#/components/responses/Problem"}}
 
   /v1/titles/{id}/{version}/{track}/playlist.m3u8:
     get:
@@ -187,10 +146,8 @@ paths:
         - name: file
           in: path
           required: true
-          description: >-
-            The initialization segment, or the segment at INDEX of the media playlist. With a key ID, its ciphertext.
-            The INDEX of an image is its time in milliseconds.
-          schema: {type: string, pattern: '^(init\.mp4|[0-9]+(\.[0-9a-f]+)?\.(m4s|vtt|jpg))$'}
+          description: The initialization segment, or the segment at INDEX of the media playlist. With a key ID, its ciphertext.
+          schema: {type: string, pattern: '^(init\.mp4|[0-9]+(\.[0-9a-f]+)?\.(m4s|vtt))$'}
         - $ref: "#/components/parameters/session"
         - name: player
           in: query
@@ -330,16 +287,9 @@ components:
     max_height: {name: max_height, in: query, description: Omits higher variants., schema: {$ref: "#/components/schemas/Height"}}
     first_height:
       {name: first_height, in: query, description: Lists the nearest variant first., schema: {$ref: "#/components/schemas/Height"}}
-    height: {name: height, in: query, description: "Rounded up to 180, 360, 720 or 1080.", schema: {$ref: "#/components/schemas/Height"}}
     max_bitrate:
       {name: max_bitrate, in: query, description: Omits video with a higher peak in bit/s., schema: {type: integer, minimum: 1}}
     audio: {name: audio, in: query, description: Omits the fallback of copied audio., schema: {type: string, enum: [original]}}
-    burn:
-      name: burn
-      in: query
-      description: >-
-        The bitmap subtitles that all variants show. Without it, the default ones, except in original.m3u8, which accepts only off.
-      schema: {type: string, pattern: "^(off|bitmap-[0-9]+)$"}
     session_id: {name: session_id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
 
   responses:
@@ -359,15 +309,7 @@ components:
         Server-Timing:
           description: The milliseconds for which the request waited for an encode.
           schema: {type: string, pattern: '^encode-wait;dur=[0-9.]+$'}
-      content: {video/mp4: {}, audio/mp4: {}, text/vtt: {}, image/jpeg: {}, multipart/byteranges: {}}
-    Image:
-      description: An image of the current version.
-      headers:
-        Content-Location: {required: true, description: Its immutable URL., schema: {type: string}}
-      content: {image/jpeg: {}, multipart/byteranges: {}}
-    WebVTT:
-      description: A WebVTT file of the current version, with relative URLs.
-      content: {text/vtt: {}}
+      content: {video/mp4: {}, audio/mp4: {}, text/vtt: {}, multipart/byteranges: {}}
     Problem:
       description: An RFC 9457 problem document. Only a 5xx status is worth a retry.
       headers:
@@ -381,7 +323,7 @@ components:
       type: string
       pattern: "^[0-9a-f]{16}([0-9a-f]{8})?$"
       description: The last 8 of 24 digits are the epoch of a store that was restored or moved.
-    TrackName: {type: string, pattern: "^((360p|720p|1080p)(-aligned|-bitmap-[0-9]+)?|original|(audio|original-audio|subtitles)-[0-9]+|image-[0-9]+p)$"}
+    TrackName: {type: string, pattern: "^((360p|720p|1080p)(-aligned)?|original|(audio|original-audio|subtitles)-[0-9]+)$"}
     Tier: {type: string, enum: [must, soon, background]}
 
     Problem:
@@ -479,27 +421,10 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         duration_s: {type: number}
         playlist_url: {type: string}
-        poster_url: {type: string, description: "JPEG. Absent without video, like the next two."}
-        thumbnail_url_template: {type: string, description: JPEG., pattern: '^/.*\{time\}'}
-        storyboard_url: {type: string, description: WebVTT.}
-        chapters_url: {type: string, description: WebVTT. Absent without chapters.}
         is_indexed: {type: boolean, description: "The whole source has been read and recorded, without finding damage."}
         renditions: {type: array, description: "Video tracks, lowest first.", items: {$ref: "#/components/schemas/Track"}}
         audio_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         subtitle_tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
-        bitmap_subtitle_tracks:
-          type: array
-          description: PGS and VobSub streams. Each has the renditions with it burned in.
-          items:
-            type: object
-            required: [name, display_name, renditions]
-            properties:
-              name: {type: string, pattern: "^bitmap-[0-9]+$"}
-              display_name: {type: string, description: Untrusted text.}
-              language: {type: string}
-              default: {type: boolean, description: Playlists show it unless they have the parameter burn.}
-              forced: {type: boolean}
-              renditions: {type: array, items: {$ref: "#/components/schemas/Track"}}
         original:
           description: The source's own video, cut at its keyframes. Absent if the video must be encoded.
           type: object
@@ -556,17 +481,6 @@ components:
         position_s: {type: number, minimum: 0}
         rate: {type: number, minimum: 0, maximum: 16, default: 1, description: 0 is a pause. Rates above 4 count as 4.}
         sequence: {type: integer, minimum: 0, description: A statement with a lower value than a recent one is ignored.}
-        experience:
-          type: object
-          required: [number]
-          description: Increments since the previous report, in wall time. Repeat it until a response has no `waiting.retry_after_s`.
-          properties:
-            number: {type: integer, minimum: 1, description: Rises with each new report. A gateway counts a number once.}
-            startup_s: {type: number, minimum: 0}
-            seeks_s: {type: array, maxItems: 16, items: {type: number, minimum: 0}}
-            stall_count: {type: integer, minimum: 0}
-            stall_s: {type: number, minimum: 0}
-            play_s: {type: number, minimum: 0}
         windows:
           type: array
           maxItems: 32
@@ -696,18 +610,14 @@ components:
         admission_limit: {type: string, enum: [workers, store, source, gateways], description: The capacity that they wait for.}
         overdue_count: {type: integer, description: Must segments that are still missing after 3 s.}
         must_wait_s:
-          allOf: [{$ref: "#/components/schemas/Distribution"}]
-          description: Cold must waits of the last 30 s. An unfinished or abandoned wait counts once it has passed 3 s.
-        experience:
           type: object
-          description: What players have reported to all gateways in the last 30 s, in their demand or by CMCD.
+          description: Cold must waits of the last 30 s. An unfinished or abandoned wait counts once it has passed 3 s.
           properties:
-            startup_s: {$ref: "#/components/schemas/Distribution"}
-            seek_s: {$ref: "#/components/schemas/Distribution"}
-            stall_count: {type: integer}
-            stall_s: {type: number}
-            play_s: {type: number}
-            rebuffer_ratio: {type: number}
+            count: {type: integer}
+            p50: {type: number}
+            p99: {type: number}
+            p999: {type: number}
+            max: {type: number}
         queue_depth: {$ref: "#/components/schemas/CountByTier"}
         busy_tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
         hot_titles:
@@ -749,10 +659,6 @@ components:
         store_reads_total: {type: integer}
         busy_responses_total: {type: integer}
         busy_windows_total: {$ref: "#/components/schemas/CountByTier"}
-
-    Distribution:
-      type: object
-      properties: {count: {type: integer}, p50: {type: number}, p99: {type: number}, p999: {type: number}, max: {type: number}}
 
     StoreStatus:
       type: object
@@ -827,6 +733,4 @@ components:
                 type: array
                 items: {type: object, properties: {worker: {type: string}, age_s: {type: number}}}
               failure: {type: string}
-              workers: {type: array, items: {type: string}, description: Those that have recently encoded the segment or a part of it.}
-              stages_ms: {type: object, additionalProperties: {type: number}, description: Their times by stage.}
               advice: {type: string, description: "The worker size needed, if no worker can encode the segment in time."}

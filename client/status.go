@@ -20,8 +20,7 @@ type Status struct {
 	MustLoad float64 `json:"must_load"`
 	// MustWait is the recent time from must demand for a missing segment, encoded or copied, until it was ready.
 	// A wait that is unfinished or was abandoned counts once it has passed 3 s.
-	MustWait   Distribution     `json:"must_wait_s"`
-	Experience ExperienceStatus `json:"experience"`
+	MustWait Distribution `json:"must_wait_s"`
 	// OverdueCount is the number of must segments that are still missing after 3 s.
 	OverdueCount int64 `json:"overdue_count"`
 	// WaitingSessionCount is the number of sessions, on all gateways, that wait for admission or for their gateway.
@@ -250,9 +249,6 @@ type SegmentExplanation struct {
 	Failure string `json:"failure,omitempty"`
 	// Advice names the worker size needed, if no worker can encode the segment in time.
 	Advice string `json:"advice,omitempty"`
-	// Workers have recently encoded the segment or its parts, with these times by stage.
-	Workers           []string           `json:"workers,omitempty"`
-	StageMilliseconds map[string]float64 `json:"stages_ms,omitempty"`
 }
 
 // Claim is a worker's lease on a segment.

@@ -34,7 +34,7 @@ type TitleList struct {
 	NextCursor string `json:"next_cursor"`
 }
 
-// Title describes the current version of a title. Its URLs start with "/", and only ThumbnailURLTemplate has a query.
+// Title describes the current version of a title. Its URLs start with "/" and have no query.
 type Title struct {
 	TitleSummary
 	Version         string  `json:"version"`
@@ -44,33 +44,12 @@ type Title struct {
 	Renditions     []Track `json:"renditions"`
 	AudioTracks    []Track `json:"audio_tracks"`
 	SubtitleTracks []Track `json:"subtitle_tracks"`
-	// BitmapSubtitleTracks lists the subtitles that can only be shown as a part of the picture.
-	BitmapSubtitleTracks []BitmapSubtitleTrack `json:"bitmap_subtitle_tracks,omitempty"`
 	// Original is nil if the video must be encoded.
 	Original *Original `json:"original,omitempty"`
-	// These name JPEG images, and are empty without video. ThumbnailURLTemplate contains {time}, in seconds.
-	PosterURL            string `json:"poster_url,omitempty"`
-	ThumbnailURLTemplate string `json:"thumbnail_url_template,omitempty"`
-	// These name WebVTT files. StoryboardURL is empty without video, and ChaptersURL without chapters.
-	StoryboardURL string `json:"storyboard_url,omitempty"`
-	ChaptersURL   string `json:"chapters_url,omitempty"`
 	// IsIndexed means that the whole source has been read and recorded, without finding damage.
 	IsIndexed bool `json:"is_indexed"`
 	// Warnings name the streams and subtitle files that have no track, each with its cause. They are untrusted text.
 	Warnings []string `json:"warnings,omitempty"`
-}
-
-// BitmapSubtitleTrack is a PGS or VobSub stream. The fields that it shares with Track have the same meaning.
-type BitmapSubtitleTrack struct {
-	// Name is "bitmap-N", and a value of the parameter burn of a multivariant playlist.
-	Name        string `json:"name"`
-	DisplayName string `json:"display_name"`
-	Language    string `json:"language,omitempty"`
-	// IsDefault marks the track that playlists show without that parameter.
-	IsDefault bool `json:"default,omitempty"`
-	IsForced  bool `json:"forced,omitempty"`
-	// Renditions is Title.Renditions with these subtitles burned in. They have names such as "720p-bitmap-0".
-	Renditions []Track `json:"renditions"`
 }
 
 // Original is the rendition that holds the source's own video. Its segments start at
@@ -140,8 +119,7 @@ type Demand struct {
 	// Windows is nil for the default windows. An empty slice demands nothing.
 	Windows []Window `json:"windows,omitzero"`
 	// Sequence is not sent if it is zero, so count from 1. A statement with a lower value than one of the last 10 s is ignored.
-	Sequence   uint64      `json:"sequence,omitempty"`
-	Experience *Experience `json:"experience,omitempty"`
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // WindowStatus is a window after the caps were applied, and whether it was admitted.

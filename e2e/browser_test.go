@@ -48,7 +48,7 @@ func TestBrowserHandlesTokensAndErrors(t *testing.T) {
 	mintToken := func(scope string) string {
 		return strings.TrimSpace(runProgram(t, playheadPath, "token", "--token-keys", keyFile, scope))
 	}
-	cluster := startCluster(t, source, "--workers", "1", "--token-keys", keyFile, "--embed-origins", "http://*.listed.localhost")
+	cluster := startCluster(t, source, "--workers", "1", "--token-keys", keyFile)
 	require.NoError(t, newBrowserTest(t, "access", cluster.Gateways[0], "DIRECTORY_TOKEN="+mintToken("--directory=course"),
 		"PLAYBACK_TOKEN="+mintToken("film.mp4"), "OPERATOR_TOKEN="+mintToken("--operator")).Run())
 }
@@ -60,19 +60,6 @@ func TestBrowserShowsTheCluster(t *testing.T) {
 	store, err := cluster.FindNode("store-2")
 	require.NoError(t, err)
 	require.NoError(t, newBrowserTest(t, "cluster", cluster.Gateways[0], fmt.Sprint("STORE_PID=", store.PID)).Run())
-}
-
-func TestBrowserRequestsOnlyWhatItPlays(t *testing.T) {
-	t.Parallel()
-	requireBrowser(t)
-	source := t.TempDir()
-	for name, codec := range map[string]string{"original.mp4": "libx264", "encoded.mp4": "mpeg4"} {
-		runProgram(t, "ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", "color=s=64x36:r=30000/1001",
-			"-f", "lavfi", "-i", "anullsrc=r=48000:cl=mono", "-t", "200", "-c:v", codec, "-g", "250", "-threads", "1",
-			"-c:a", "aac", filepath.Join(source, name))
-	}
-	cluster := startCluster(t, source, "--workers", "1")
-	require.NoError(t, newBrowserTest(t, "requests", cluster.Gateways[0]).Run())
 }
 
 func TestBrowserDoesNotFreezeAfterASeek(t *testing.T) {

@@ -53,7 +53,6 @@ const (
 	valuePurgeArguments   = purgeArguments + " --fake-segment-bytes 200"
 	mergeArguments        = restoreArguments + " --cold-tier directory --fake-segment-bytes 200"
 	restoreArguments      = "--scenario restore --seed 3 --duration 10s --load 0.4"
-	onlineArguments       = "--scenario online-restore --seed 3 --duration 8s --load 0.4"
 	rejoinArguments       = "--scenario rejoin --seed 3 --load 0.4"
 	powerLossArguments    = "--scenario power-loss --seed 3 --duration 12s"
 	pausedWorkerArguments = "--scenario paused-worker --seed 9 --duration 15s --fake-cost 300ms"
@@ -72,7 +71,6 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 		"purge-values":       {arguments: valuePurgeArguments},
 		"restore":            {arguments: restoreArguments, minFaultCount: 2},
 		"restore-merged":     {arguments: mergeArguments, counters: []string{"playhead_store_cold_merges_total"}, minFaultCount: 2},
-		"online-restore":     {arguments: onlineArguments + " --cold-tier directory", minFaultCount: 2},
 		"power-loss":         {arguments: powerLossArguments},
 		"paused-worker":      {arguments: pausedWorkerArguments},
 		"paused-coordinator": {arguments: "--scenario paused-coordinator --seed 3 --duration 9s --patch commit-hook"},
@@ -137,7 +135,6 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
-		failpoint.RestoreSkipsSync:      {onlineArguments, checker.Durability},
 		failpoint.PurgeKeepsShards:      {purgeArguments, checker.Retirement},
 		failpoint.MergeDeletesPacks:     {mergeArguments, checker.Durability},
 		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},

@@ -59,7 +59,7 @@ func requireInstallationPlays(t *testing.T, executable string) {
 	command.Dir = createFilmSource(t, 6*time.Second)
 	startServer(t, command)
 	gatewayURL := waitForGatewayURL(t, dataDirectory)
-	for _, path := range []string{"/", "/cluster", "/assets/vendor/media-chrome.js", "/assets/vendor/hls.js"} {
+	for _, path := range []string{"/", "/cluster", "/assets/player.js", "/assets/vendor/hls.js"} {
 		require.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, gatewayURL+path, nil).Status, path)
 	}
 	require.Equal(t, 6*25, countDecodedFrames(t, gatewayURL+"/v1/titles/film.mp4/playlist.m3u8"))

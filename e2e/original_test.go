@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,7 +18,6 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/framecode"
 	"github.com/dimora/playhead/internal/bench/report"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 )
@@ -96,7 +94,7 @@ func TestOriginalsPlayWithoutSchedulersAndPastAPausedWorker(t *testing.T) {
 	require.Equal(t, http.StatusNotFound,
 		sendRequest(t, http.MethodGet, gateway.BaseURL+"/v1/titles/old.mp4/original.m3u8", nil).Status)
 	for _, id := range []string{"film.mp4", "other.mp4"} {
-		require.Equal(t, []string{"original-audio-0", "original", "360p", "image-180p"},
+		require.Equal(t, []string{"original-audio-0", "original", "360p"},
 			listPlaylistTracks(t, gateway.BaseURL+"/v1/titles/"+id+"/playlist.m3u8"))
 	}
 
@@ -117,8 +115,7 @@ func TestOriginalsPlayWithoutSchedulersAndPastAPausedWorker(t *testing.T) {
 		require.NoError(t, cluster.StopNode(t.Context(), name, syscall.SIGKILL))
 	}
 	require.Eventually(t, func() bool {
-		return slices.Equal(listPlaylistTracks(t, gateway.BaseURL+"/v1/titles/other.mp4/playlist.m3u8"),
-			[]string{"audio-0", "360p", "image-180p"})
+		return slices.Equal(listPlaylistTracks(t, gateway.BaseURL+"/v1/titles/other.mp4/playlist.m3u8"), []string{"audio-0", "360p"})
 	}, startTimeout, serverPollInterval, "without a worker, only a stored original is offered")
 	require.Contains(t, listPlaylistTracks(t, gateway.BaseURL+"/v1/titles/film.mp4/playlist.m3u8"), "original")
 }
@@ -140,15 +137,7 @@ func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
 	gatewayURL := startCluster(t, source, "--worker-slots", "2").Gateways[0]
 	// A stock player that switches to a cold rendition stalls for its encode, wherever the segments start.
 	runProgram(t, playheadPath, "warm", "--gateway", gatewayURL, "--renditions=all", "long-gop.mp4", "short-gop.mkv")
-	symptomPath := filepath.Join(t.TempDir(), "symptom")
-	require.NoError(t, newBrowserTest(t, "original", gatewayURL, "KNOWN_BUG_FILE="+symptomPath).Run())
-	t.Run("stock-hls.js-seeks-to-the-second-segment", func(t *testing.T) {
-		var symptom error
-		if text, err := os.ReadFile(symptomPath); err == nil {
-			symptom = errors.New(string(text))
-		}
-		knownbug.Report(t, symptom)
-	})
+	require.NoError(t, newBrowserTest(t, "original", gatewayURL).Run())
 }
 
 func TestLoadVerifiesOriginalsWithLongGOPs(t *testing.T) {

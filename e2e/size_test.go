@@ -21,7 +21,6 @@ func TestSizeReportsOriginalsReasonsAndBothModes(t *testing.T) {
 	require.Regexp(t, `3 of 3 titles, of which 1 failed\nWith an original +1 \(50%\)`, output)
 	require.Regexp(t, `1 \(50%\) +the codec is mpeg4`, output)
 	require.Regexp(t, `digest-only +[1-9]\d+ +[1-9]\d+\.\d +[1-9]`, output)
-	require.Regexp(t, `BUCKET\nstored +[1-9][\d,]+/s +10 GB .*bit/s +[\d.]+ [kM]B\n`, output, "the bucket holds at most the archive")
 	require.Regexp(t, `onboard +0 .*\nindex +2,000 +[\d.]+ +[1-9][\d,]{4,}\n`,
 		runProgram(t, playheadPath, "size", source, "--viewers", "1", "--title-count", "3000"))
 

@@ -31,20 +31,14 @@ func TestPlayersSelectTheMainTracksAndBandwidthIsThePeak(t *testing.T) {
 	title, err := gateway.GetTitle(t.Context(), "film.mkv")
 	require.NoError(t, err)
 
-	getAttribute := func(name string) int {
-		playlist := sendRequest(t, http.MethodGet, gateway.BaseURL+title.PlaylistURL, nil).Body
-		value, err := strconv.Atoi(string(regexp.MustCompile(`[:,]` + name + `=(\d+)`).FindSubmatch(playlist)[1]))
-		require.NoError(t, err)
-		return value
-	}
-	bandwidth := getAttribute("BANDWIDTH")
-
 	require.Contains(t, runProgram(t, "ffmpeg", "-nostdin", "-v", "error", "-i", gateway.BaseURL+title.PlaylistURL, "-vn", "-af",
 		"astats=metadata=1,ametadata=print:key=lavfi.astats.1.Max_level:value=0.05:function=greater:file=-", "-f", "null", "-"),
 		"Max_level", "ffmpeg selected a silent track")
 	require.NoError(t, newBrowserTest(t, "tracks", gateway.BaseURL).Run())
 
-	peak, average := 0, 0
+	playlist := sendRequest(t, http.MethodGet, gateway.BaseURL+title.PlaylistURL, nil).Body
+	bandwidth, err := strconv.Atoi(string(regexp.MustCompile(`:BANDWIDTH=(\d+)`).FindSubmatch(playlist)[1]))
+	require.NoError(t, err)
 	for index, seconds := range []int{2, 2, 1} {
 		bitsPerSecond := 0
 		for _, track := range []client.Track{title.Renditions[0], title.AudioTracks[2]} {
@@ -54,14 +48,7 @@ func TestPlayersSelectTheMainTracksAndBandwidthIsThePeak(t *testing.T) {
 		}
 		require.Greater(t, bitsPerSecond, title.Renditions[0].BitsPerSecond, "the source is not noisy enough")
 		require.LessOrEqual(t, bitsPerSecond, bandwidth)
-		peak, average = max(peak, bitsPerSecond), average+bitsPerSecond*seconds/5
 	}
-	_, err = fetchTitle(t, gateway, "film.mkv")
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		isNear := func(declared, measured int) bool { return measured-1 <= declared && declared < measured*102/100 }
-		return isNear(getAttribute("BANDWIDTH"), peak) && isNear(getAttribute("AVERAGE-BANDWIDTH"), average)
-	}, changeTimeout, serverPollInterval, "complete tracks must declare their peak of %d and average of %d bit/s", peak, average)
 }
 
 func TestAWorkerWhoseFFmpegFailsFailsNoRequest(t *testing.T) {

@@ -28,10 +28,6 @@ func createLectureSource(t *testing.T) string {
 		require.NoError(t, os.MkdirAll(filepath.Join(source, filepath.Dir(name)), 0o700))
 		require.NoError(t, os.Link(film, filepath.Join(source, name)))
 	}
-	chapters := "WEBVTT\n\n00:00.000 --> 00:31.000\nOpening\n\n" +
-		"00:31.000 --> 02:00.000\n&lt;b&gt;Supply&lt;/b&gt; &amp; demand\n"
-	chaptersPath := filepath.Join(source, strings.TrimSuffix(names[0], "mkv")+"chapters.vtt")
-	require.NoError(t, os.WriteFile(chaptersPath, []byte(chapters), 0o600))
 	return source
 }
 

@@ -87,6 +87,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [random-access](random-access.md) | Random access must equal a decode from the start |
 | [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
 | [reference-archive](reference-archive.md) | Sealed chunks in S3 as the benchmark, and every run on machines |
+| [recovered-work](recovered-work.md) | What was kept of the work that CI refused, and the features that only abf16724 has |
 | [remux-cost](remux-cost.md) | The cost of a viewer of an original |
 | [resident-encoder](resident-encoder.md) | A resident encoder process |
 | [restore-and-upgrade-test](restore-and-upgrade-test.md) | An independent test of restores, upgrades and the proxy |

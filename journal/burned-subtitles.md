@@ -1,5 +1,7 @@
 # Burned-in PGS and VobSub
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 HLS players show no bitmap subtitles, so these streams had only a warning, even if forced.
 
 ## How to draw them

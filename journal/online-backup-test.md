@@ -1,5 +1,7 @@
 # An independent test of the online backup
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 The tester is a model that did not write [the mechanism](online-backup.md). It used real processes on four shared cores, with 100 to 16,000 random objects of 50 bytes to 200 KB.
 A client recorded the digest and time of each commit, and read every key after each restore. Each case ran once. No covered object was missing or had other bytes, except those of purged titles.
 

@@ -1,5 +1,7 @@
 # Backup and restore of a running store
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 ## Problem
 A backup needed all nodes stopped, or their file systems frozen together. It held N copies of the index and every shard, a restore needed a shell on each
 machine, and nothing told a complete copy from a partial one.

@@ -1,5 +1,7 @@
 # The player: a faster start, and a seek bar with previews
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 ## Problem
 
 With a 50 ms round trip, a link took 1.87 s to its first frame, 0.79 s of it for the page: four levels of modules, then hls.js,
@@ -7,7 +9,7 @@ uncompressed. Four serial requests followed. A drag of the browser's own bar sou
 
 ## Method
 
-`web/test/measure.js`, with the title of [docs/player.md](../docs/player.md#waits). The browser, the delaying proxy, the object server and the
+`web/test/measure.js`, with the title of docs/player.md (docs/player.md at abf16724). The browser, the delaying proxy, the object server and the
 cluster all ran on three cores of a machine with a load average of 35 to 65. Equal runs differ by up to 40%, and old and new were not
 alternated. The figures in the docs are from a machine that ran nothing else, without the old player. Here a 720p link took 1.8 to 2.4 s,
 against 2.7 to 3.2 s before, and a 720p seek 1.4 to 4.7 s.

@@ -35,18 +35,6 @@ Now the original declares its measured peak. If that is under the bound of the l
 
 Five synthetic signals (noise, pulses, sweeps, bursts after silence) gave at most 153 kbit/s in 2 s of 128 kbit/s AAC. It now counts as 192.
 
-### Apple's limit of 10%
-Apple requires both attributes to be within 10% of the measured values. A 720p variant declared 6.8 Mbit/s and had 2.0.
-
-| Option | Result |
-|---|---|
-| An estimate from the source | Not tried. At a constant quality the peak depends on one scene, which no probe has decoded |
-| Filler up to the declared rate | Not built. Viewers would download it |
-| **The real sizes, once a track is complete (chosen)** | RFC 8216 requires that too. A gateway lists the version's entries once for each further complete track, and playlists wait at most 0.2 s for that |
-
-A title that is not wholly encoded still declares its bounds, and so misses the rule. So do aligned renditions, and an original under 440 kbit/s.
-The peak is that of single segments, as for originals. With a target duration of 6, RFC 8216 averages over 3 to 9 s, which is lower. Apple's validator was not available.
-
 ## `idr_pic_id`
 x264 starts each encode at 0, so a part of one frame and its successor were one picture to a strict parser. The last sample of a part or segment,
 if it is an IDR picture, now gets an identifier whose code is 8 bits longer. The rest of the slice header then needs no parsing.

@@ -1,7 +1,9 @@
 # Previews: one keyframe, one object, on the segment path
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 A drag of 10 s across a cold lecture made 270 seeks and showed no picture. The targets were a first preview in 0.5 s, and a coarse storyboard of
-a cold hour in 3 s, for less CPU time and fewer source bytes than 20 s of encoded play. [docs/previews.md](../docs/previews.md) has the figures.
+a cold hour in 3 s, for less CPU time and fewer source bytes than 20 s of encoded play. docs/previews.md (at abf16724) has the figures.
 
 ## The unit of work
 

@@ -39,9 +39,3 @@ The command models no such surge, and no network that costs the workers' cores a
 A local check had 25 viewers of `scatter` at 360p, on MPEG-4 titles in a directory. The command predicted 3.0 cores of encoding and 4 workers, and the
 must load of the run was 1.8 cores. So the underestimate did not repeat. That run had only 3 workers, and two of its first viewers waited over 20 s.
 [bug-threaded-encodes-disable-admission](bugs/threaded-encodes-disable-admission.md) has the probable cause.
-
-## A year of the store
-
-A day's disk use times 365 is wrong by two orders of magnitude: 50,000 viewers watch 438 million hours a year, and 3 million titles of an hour hold 3 million.
-So each measured title stands for its share of the archive, and stores its objects at most once. With a cold tier the nodes hold the metadata and a day of segments, at most 10 million.
-The command does not choose the number of nodes, because more nodes neither raise the commit rate nor lower a survivor's link with f nodes down. No run has checked these figures.

@@ -1,5 +1,7 @@
 # A rendition at the size of the source
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 The ladder left out each step that would enlarge the picture. Widescreen PAL therefore played at 640x360, and 640x480 at 480x360.
 
 | Option | Result |

@@ -61,12 +61,6 @@ A job searched 10 s back. ffmpeg and mkvmerge both write a cue point with a dura
 exactly the clusters whose cues reach its window. Without cue points, an exact answer needs a read from the start of the file, up
 to 40 GB for one segment, so that search is bounded.
 
-## Positions
-
-Signs and top-aligned lines covered the dialogue. Settings pass an allow-list, and those of SubStation Alpha are built from numbers, so no text of the source reaches a timing line.
-The top is `line:0`, not a percentage, so that players stack simultaneous cues. astisub drops the name of a style that it has not parsed, and rejects a file for one odd style,
-so the three header fields that matter are read separately. ffmpeg prefixes every CEA-608 caption with `{\an7}` and omits its position, so that code is removed.
-
 ## Mono streams
 
 `amerge` ignores timestamps, and a seek lands at another sample in each stream. Each stream is therefore decoded by its own

@@ -1,5 +1,7 @@
 # An independent test of previews, chapters, embedding and reported experience
 
+Only abf16724 has this feature: see [recovered-work](recovered-work.md).
+
 The tester is a model that wrote none of these. It used real clusters, `deploy/nginx.conf` behind a path prefix, and Chromium, on four shared cores.
 
 ## What broke

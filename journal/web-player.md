@@ -81,7 +81,7 @@ which hls.js causes when it nudges a stalled playhead, restarted the timer. Seek
 
 TypeScript with a bundler leaves two choices: commit the bundle, or let plain `go build` produce a binary with no pages.
 The pages are therefore ES modules with JSDoc types, checked by `tsc` in strict mode. The only build step copies hls.js
-from npm, and without it the page uses native HLS. The gateway has since begun to [bundle them at its start](player-start.md#bundling).
+from npm, and without it the page uses native HLS.
 
 ## The demo title
 

@@ -63,8 +63,6 @@ The rows also differ in seek intervals and pauses, as the rows of the first tabl
 
 ## real-archive
 
-`peak` has [replaced](line-count.md) this workload, `--warm-ranges` and `audit-load`. Commit 49f5527f is the last that has them.
-
 At the reference archive's cost, `archive` overloads 800 workers. Its warm set would be about 38 GB, which every gateway reads, and its
 storm removes 30% of the cold viewers, so later faults meet a load of 0.7. `real-archive` keeps 10 popular titles, one of each content,
 and takes the storm from the warm viewers. The warm share is fitted, because calibrations differ between machines.

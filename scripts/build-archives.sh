@@ -13,7 +13,7 @@ for platform in "${@:3}"; do
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags="-s ${VERSION_FLAG:-}" -o "$staging_directory/$name/" ./cmd/...
   [[ $platform != linux/* ]] || scripts/build-encoder.sh "$staging_directory/$name" "${platform#*/}"
-  cp web/assets/vendor/*-license.txt "$staging_directory/$name"
+  cp web/assets/vendor/hls-license.txt "$staging_directory/$name"
   cp -R --parents README.md CHANGELOG.md api/openapi.yaml deploy docs journal "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 done

@@ -19,16 +19,6 @@ print_subtitles() {
   done
 }
 
-# Usage: print_chapters SECONDS
-print_chapters() {
-  local index=0 name
-  echo WEBVTT
-  for name in Approach Spirals Filaments Return; do
-    local start=$(($1 * index / 4)) end=$(($1 * ++index / 4))
-    printf '\n%02d:%02d.000 --> %02d:%02d.000\n%s\n' $((start / 60)) $((start % 60)) $((end / 60)) $((end % 60)) "$name"
-  done
-}
-
 # Usage: print_melody_filter ROOT_HERTZ
 # An arpeggio with one note every half second. One 4 s period is computed and then looped.
 print_melody_filter() {
@@ -46,7 +36,6 @@ write_title() {
       format=yuv420p,loop=-1:1,setpts=N/24/TB,crop=1280:720:'2*abs(mod(n+120,480)-240)':0" \
     -frames:v 480 -g 48 "${@:5}" "$prefix-pan.mkv"
   print_subtitles "$seconds" >"$staging_directory/archive/${name%%.*}.en.default.srt"
-  print_chapters "$seconds" >"$staging_directory/archive/${name%%.*}.chapters.vtt"
   run_ffmpeg -stream_loop $((seconds / 20 - 1)) -i "$prefix-pan.mkv" \
     -f lavfi -i "$(print_melody_filter 440)" -f lavfi -i "$(print_melody_filter 220)" \
     -map 0 -map 1 -map 2 -t "$seconds" -c:v copy -c:a flac \

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: measure-store.sh DIRECTORY [STAGE...]
 # Fills five local store nodes with TITLES titles, and measures them under load and faults. See docs/cold-tier.md.
-# The stages are fill, restarts, replacement, backup, loss, moves and restore, in this order; steady is load without faults.
+# The stages are fill, restarts, replacement, loss and moves, in this order; steady is load without faults.
 # Each starts the nodes and stops them.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -euo pipefail
@@ -11,7 +11,7 @@ set -euo pipefail
 # Below 16 GB, 3 million manifests count as half of the capacity, and would move.
 : "${CAPACITY:=20GB}"
 work=$(realpath -m "$1") && shift
-[ $# -gt 0 ] || set -- fill restarts replacement backup loss moves restore
+[ $# -gt 0 ] || set -- fill restarts replacement loss moves
 cd "$(dirname "$0")/.."
 stores=$(seq -s, -f '127.0.0.1:%g' $((BASE_PORT + 1)) $((BASE_PORT + 5)))
 peers=$(for id in {1..5}; do echo "$id=127.0.0.1:$((BASE_PORT + id))"; done | paste -sd,)
@@ -128,13 +128,6 @@ run_replacement() {
   measure_purge "under load"
   finish_load
 }
-run_backup() {
-  start_load
-  sleep_until 30
-  wc -l <"$work/samples" >"$work/backup-sample-count"
-  measure "online backup" run_playhead store backup "$work/backup"
-  LOAD_SECONDS=0 finish_load
-}
 run_loss() {
   destroy_nodes 2 5
   measure "check with two nodes destroyed" run_step ScaleCheck
@@ -151,16 +144,6 @@ run_moves() {
   awk "BEGIN {printf \"moved %d segments/s and %.0f MB/s, with %.0f s of CPU time\n\", ($first_count - $(count_unpacked)) / $seconds, \
     ($(sum_metric playhead_store_cold_moved_bytes_total) - $first_bytes) / $seconds / 1e6, $(sum_metric process_cpu_seconds_total)}"
   measure "check after the moves" run_step ScaleCheck
-}
-# The restore reports the titles whose pack records the fill has generated, because those have no object.
-restore_backup() {
-  run_playhead store restore "$work/backup" ||
-    { tail -n 1 "$work/commands.log" | grep -q 'everything else is restored' && run_playhead store wait; }
-}
-run_restore() {
-  destroy_nodes {1..5} && start_nodes {1..5}
-  measure "restore into five empty nodes" restore_backup
-  measure "check after the restore" run_step ScaleCheck -scale-samples "$(<"$work/backup-sample-count")"
 }
 
 exit_status=0

@@ -748,12 +748,10 @@ type Outcome struct {
 	BusyTimeUs   int64  `protobuf:"varint,5,opt,name=busy_time_us,json=busyTimeUs,proto3" json:"busy_time_us,omitempty"`
 	IsCostSample bool   `protobuf:"varint,6,opt,name=is_cost_sample,json=isCostSample,proto3" json:"is_cost_sample,omitempty"`
 	// A problem.Code, set only for a failure.
-	ErrorCode    string  `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage string  `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	MissingPart  *uint64 `protobuf:"fixed64,11,opt,name=missing_part,json=missingPart,proto3,oneof" json:"missing_part,omitempty"`
-	ReadTimeUs   int64   `protobuf:"varint,12,opt,name=read_time_us,json=readTimeUs,proto3" json:"read_time_us,omitempty"`
-	// The stage.Times of an encoded part or a published segment.
-	StagesUs      []uint32 `protobuf:"varint,20,rep,packed,name=stages_us,json=stagesUs,proto3" json:"stages_us,omitempty"`
+	ErrorCode     string  `protobuf:"bytes,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string  `protobuf:"bytes,8,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	MissingPart   *uint64 `protobuf:"fixed64,11,opt,name=missing_part,json=missingPart,proto3,oneof" json:"missing_part,omitempty"`
+	ReadTimeUs    int64   `protobuf:"varint,12,opt,name=read_time_us,json=readTimeUs,proto3" json:"read_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,13 +854,6 @@ func (x *Outcome) GetReadTimeUs() int64 {
 		return x.ReadTimeUs
 	}
 	return 0
-}
-
-func (x *Outcome) GetStagesUs() []uint32 {
-	if x != nil {
-		return x.StagesUs
-	}
-	return nil
 }
 
 type Report struct {
@@ -1105,7 +1096,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x1c.playhead.scheduler.v1.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x05 \x01(\rR\tcoreCount\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xe3\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xc6\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x10\n" +
@@ -1119,8 +1110,7 @@ const file_schedulerpb_claim_proto_rawDesc = "" +
 	"\rerror_message\x18\b \x01(\tR\ferrorMessage\x12&\n" +
 	"\fmissing_part\x18\v \x01(\x06H\x00R\vmissingPart\x88\x01\x01\x12 \n" +
 	"\fread_time_us\x18\f \x01(\x03R\n" +
-	"readTimeUs\x12\x1b\n" +
-	"\tstages_us\x18\x14 \x03(\rR\bstagesUsB\x0f\n" +
+	"readTimeUsB\x0f\n" +
 	"\r_missing_partJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\xb9\x05\n" +

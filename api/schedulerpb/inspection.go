@@ -16,7 +16,7 @@ type SchedulerStatus struct {
 	Status client.Status `json:"status"`
 	// MustWaits holds the recent cold must waits.
 	MustWaits histogram.Histogram `json:"must_waits"`
-	// Audiences is keyed by gateway name. SumAudiences moves their ViewerCounts and Figures to Viewers.
+	// Audiences is keyed by gateway name. SumAudiences moves their ViewerCounts and Waits to Viewers.
 	Audiences map[string]Audience `json:"audiences"`
 	Viewers   Audience            `json:"viewers"`
 }
@@ -25,7 +25,7 @@ type SchedulerStatus struct {
 func (s *SchedulerStatus) SumAudiences() {
 	s.Viewers.ViewerCounts = map[string]int{}
 	for name, audience := range s.Audiences {
-		s.Viewers.Figures.Merge(audience.Figures)
+		s.Viewers.Waits.Merge(audience.Waits)
 		for id, count := range audience.ViewerCounts {
 			s.Viewers.ViewerCounts[id] += count
 		}
@@ -88,8 +88,8 @@ type ReportReply struct {
 type Audience struct {
 	// ViewerCounts is keyed by title ID, and has only the most watched titles.
 	ViewerCounts map[string]int `json:"viewer_counts"`
-	// Figures describes the last 30 s of all the gateway's viewers.
-	Figures histogram.Figures `json:"figures,omitzero"`
+	// Waits holds the recent waits for copied segments that were not ready.
+	Waits histogram.Histogram `json:"waits,omitzero"`
 	// DeferredCount is the number of sessions that wait for the gateway's own capacity, or for an original.
 	DeferredCount int64 `json:"deferred_count,omitempty"`
 	// RemuxLimit is the client.Status.AdmissionLimit of those that wait for an original, or else empty.

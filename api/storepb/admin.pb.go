@@ -21,307 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The steps of a call, in their order.
-type RestoreRequest_Step int32
-
-const (
-	RestoreRequest_BEGIN RestoreRequest_Step = 0
-	// Repeated for each record.
-	RestoreRequest_WRITE RestoreRequest_Step = 1
-	// Make the records durable, beside the data of the node.
-	RestoreRequest_SYNC RestoreRequest_Step = 2
-	// Leave the consensus, so that no restored node meets one with the old data.
-	RestoreRequest_STOP    RestoreRequest_Step = 3
-	RestoreRequest_INSTALL RestoreRequest_Step = 4
-)
-
-// Enum value maps for RestoreRequest_Step.
-var (
-	RestoreRequest_Step_name = map[int32]string{
-		0: "BEGIN",
-		1: "WRITE",
-		2: "SYNC",
-		3: "STOP",
-		4: "INSTALL",
-	}
-	RestoreRequest_Step_value = map[string]int32{
-		"BEGIN":   0,
-		"WRITE":   1,
-		"SYNC":    2,
-		"STOP":    3,
-		"INSTALL": 4,
-	}
-)
-
-func (x RestoreRequest_Step) Enum() *RestoreRequest_Step {
-	p := new(RestoreRequest_Step)
-	*p = x
-	return p
-}
-
-func (x RestoreRequest_Step) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RestoreRequest_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_storepb_admin_proto_enumTypes[0].Descriptor()
-}
-
-func (RestoreRequest_Step) Type() protoreflect.EnumType {
-	return &file_storepb_admin_proto_enumTypes[0]
-}
-
-func (x RestoreRequest_Step) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RestoreRequest_Step.Descriptor instead.
-func (RestoreRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{2, 0}
-}
-
-// BackupRecord holds an object or one of its shards, or else the next bytes of a file of the index.
-type BackupRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	FileName      string                 `protobuf:"bytes,2,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
-	FileSize      int64                  `protobuf:"varint,3,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BackupRecord) Reset() {
-	*x = BackupRecord{}
-	mi := &file_storepb_admin_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BackupRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BackupRecord) ProtoMessage() {}
-
-func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
-func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *BackupRecord) GetEntry() []byte {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-func (x *BackupRecord) GetFileName() string {
-	if x != nil {
-		return x.FileName
-	}
-	return ""
-}
-
-func (x *BackupRecord) GetFileSize() int64 {
-	if x != nil {
-		return x.FileSize
-	}
-	return 0
-}
-
-func (x *BackupRecord) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-// BackupPart is the content of one part of a backup.
-type BackupPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*BackupRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BackupPart) Reset() {
-	*x = BackupPart{}
-	mi := &file_storepb_admin_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BackupPart) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BackupPart) ProtoMessage() {}
-
-func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
-func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *BackupPart) GetRecords() []*BackupRecord {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-type RestoreRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Step  RestoreRequest_Step    `protobuf:"varint,1,opt,name=step,proto3,enum=playhead.store.v1.RestoreRequest_Step" json:"step,omitempty"`
-	// For WRITE, with the CRC-32C of its data.
-	Record   *BackupRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	Checksum uint32        `protobuf:"varint,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// The rest is for BEGIN. applied_index is 0 for a node that is no member in the backup, and is only emptied.
-	ClusterId     uint64 `protobuf:"varint,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	DiskBytes     int64  `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	ReplacesStore bool   `protobuf:"varint,7,opt,name=replaces_store,json=replacesStore,proto3" json:"replaces_store,omitempty"`
-	NeedsColdTier bool   `protobuf:"varint,8,opt,name=needs_cold_tier,json=needsColdTier,proto3" json:"needs_cold_tier,omitempty"`
-	NodeId        uint32 `protobuf:"varint,9,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Random. The node appends a log entry whose term is this much higher, so that no other data shares its history.
-	TermGap uint64 `protobuf:"varint,10,opt,name=term_gap,json=termGap,proto3" json:"term_gap,omitempty"`
-	// The set of all nodes that the restore fills or empties.
-	Participants  uint32 `protobuf:"varint,11,opt,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreRequest) Reset() {
-	*x = RestoreRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreRequest) ProtoMessage() {}
-
-func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
-func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RestoreRequest) GetStep() RestoreRequest_Step {
-	if x != nil {
-		return x.Step
-	}
-	return RestoreRequest_BEGIN
-}
-
-func (x *RestoreRequest) GetRecord() *BackupRecord {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
-func (x *RestoreRequest) GetChecksum() uint32 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetDiskBytes() int64 {
-	if x != nil {
-		return x.DiskBytes
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetReplacesStore() bool {
-	if x != nil {
-		return x.ReplacesStore
-	}
-	return false
-}
-
-func (x *RestoreRequest) GetNeedsColdTier() bool {
-	if x != nil {
-		return x.NeedsColdTier
-	}
-	return false
-}
-
-func (x *RestoreRequest) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetTermGap() uint64 {
-	if x != nil {
-		return x.TermGap
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetParticipants() uint32 {
-	if x != nil {
-		return x.Participants
-	}
-	return 0
-}
-
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -330,7 +29,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_storepb_admin_proto_msgTypes[3]
+	mi := &file_storepb_admin_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +41,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[3]
+	mi := &file_storepb_admin_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +54,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{3}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{0}
 }
 
 type WaitReclaimedRequest struct {
@@ -368,7 +67,7 @@ type WaitReclaimedRequest struct {
 
 func (x *WaitReclaimedRequest) Reset() {
 	*x = WaitReclaimedRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[4]
+	mi := &file_storepb_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +79,7 @@ func (x *WaitReclaimedRequest) String() string {
 func (*WaitReclaimedRequest) ProtoMessage() {}
 
 func (x *WaitReclaimedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[4]
+	mi := &file_storepb_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +92,7 @@ func (x *WaitReclaimedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitReclaimedRequest.ProtoReflect.Descriptor instead.
 func (*WaitReclaimedRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{4}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WaitReclaimedRequest) GetErasesValues() bool {
@@ -415,7 +114,7 @@ type WaitReclaimedResponse struct {
 
 func (x *WaitReclaimedResponse) Reset() {
 	*x = WaitReclaimedResponse{}
-	mi := &file_storepb_admin_proto_msgTypes[5]
+	mi := &file_storepb_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +126,7 @@ func (x *WaitReclaimedResponse) String() string {
 func (*WaitReclaimedResponse) ProtoMessage() {}
 
 func (x *WaitReclaimedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[5]
+	mi := &file_storepb_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +139,7 @@ func (x *WaitReclaimedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitReclaimedResponse.ProtoReflect.Descriptor instead.
 func (*WaitReclaimedResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{5}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WaitReclaimedResponse) GetShardBytes() int64 {
@@ -467,7 +166,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[6]
+	mi := &file_storepb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +178,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[6]
+	mi := &file_storepb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +191,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{6}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddMemberRequest) GetId() uint32 {
@@ -518,7 +217,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +229,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +242,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeclareLostRequest) GetId() uint32 {
@@ -563,7 +262,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +274,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +287,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeclareLostResponse) GetAddresses() map[uint32]string {
@@ -608,7 +307,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +319,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +332,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetDrainingRequest) GetIds() []uint32 {
@@ -660,7 +359,7 @@ type NodeClock struct {
 
 func (x *NodeClock) Reset() {
 	*x = NodeClock{}
-	mi := &file_storepb_admin_proto_msgTypes[10]
+	mi := &file_storepb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +371,7 @@ func (x *NodeClock) String() string {
 func (*NodeClock) ProtoMessage() {}
 
 func (x *NodeClock) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[10]
+	mi := &file_storepb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +384,7 @@ func (x *NodeClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClock.ProtoReflect.Descriptor instead.
 func (*NodeClock) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeClock) GetUnixTimeUs() int64 {
@@ -727,7 +426,7 @@ type TitleSelector struct {
 
 func (x *TitleSelector) Reset() {
 	*x = TitleSelector{}
-	mi := &file_storepb_admin_proto_msgTypes[11]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +438,7 @@ func (x *TitleSelector) String() string {
 func (*TitleSelector) ProtoMessage() {}
 
 func (x *TitleSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[11]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +451,7 @@ func (x *TitleSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSelector.ProtoReflect.Descriptor instead.
 func (*TitleSelector) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{11}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TitleSelector) GetTitleIds() []string {
@@ -828,7 +527,7 @@ type RetentionPolicy struct {
 
 func (x *RetentionPolicy) Reset() {
 	*x = RetentionPolicy{}
-	mi := &file_storepb_admin_proto_msgTypes[12]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +539,7 @@ func (x *RetentionPolicy) String() string {
 func (*RetentionPolicy) ProtoMessage() {}
 
 func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[12]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +552,7 @@ func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPolicy.ProtoReflect.Descriptor instead.
 func (*RetentionPolicy) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{12}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetentionPolicy) GetRevision() uint64 {
@@ -906,7 +605,7 @@ type TitleUsage struct {
 
 func (x *TitleUsage) Reset() {
 	*x = TitleUsage{}
-	mi := &file_storepb_admin_proto_msgTypes[13]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +617,7 @@ func (x *TitleUsage) String() string {
 func (*TitleUsage) ProtoMessage() {}
 
 func (x *TitleUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[13]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +630,7 @@ func (x *TitleUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleUsage.ProtoReflect.Descriptor instead.
 func (*TitleUsage) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{13}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TitleUsage) GetTitle() []byte {
@@ -999,7 +698,7 @@ type EncodedEntry struct {
 
 func (x *EncodedEntry) Reset() {
 	*x = EncodedEntry{}
-	mi := &file_storepb_admin_proto_msgTypes[14]
+	mi := &file_storepb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +710,7 @@ func (x *EncodedEntry) String() string {
 func (*EncodedEntry) ProtoMessage() {}
 
 func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[14]
+	mi := &file_storepb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +723,7 @@ func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedEntry.ProtoReflect.Descriptor instead.
 func (*EncodedEntry) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{14}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EncodedEntry) GetEntry() []byte {
@@ -1043,7 +742,7 @@ type RetireTitlesRequest struct {
 
 func (x *RetireTitlesRequest) Reset() {
 	*x = RetireTitlesRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[15]
+	mi := &file_storepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +754,7 @@ func (x *RetireTitlesRequest) String() string {
 func (*RetireTitlesRequest) ProtoMessage() {}
 
 func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[15]
+	mi := &file_storepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +767,7 @@ func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireTitlesRequest.ProtoReflect.Descriptor instead.
 func (*RetireTitlesRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{15}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetireTitlesRequest) GetTitles() [][]byte {
@@ -1078,86 +777,11 @@ func (x *RetireTitlesRequest) GetTitles() [][]byte {
 	return nil
 }
 
-// RestoreResponse acknowledges a step if it is empty.
-type RestoreResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A title version of the backup that the node's current index holds as purged. These precede the acknowledgement of SYNC.
-	PurgedTitle   *TitleUsage `protobuf:"bytes,1,opt,name=purged_title,json=purgedTitle,proto3" json:"purged_title,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreResponse) Reset() {
-	*x = RestoreResponse{}
-	mi := &file_storepb_admin_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreResponse) ProtoMessage() {}
-
-func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
-func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *RestoreResponse) GetPurgedTitle() *TitleUsage {
-	if x != nil {
-		return x.PurgedTitle
-	}
-	return nil
-}
-
 var File_storepb_admin_proto protoreflect.FileDescriptor
 
 const file_storepb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/admin.proto\x12\x11playhead.store.v1\"r\n" +
-	"\fBackupRecord\x12\x14\n" +
-	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x1b\n" +
-	"\tfile_name\x18\x02 \x01(\tR\bfileName\x12\x1b\n" +
-	"\tfile_size\x18\x03 \x01(\x03R\bfileSize\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"G\n" +
-	"\n" +
-	"BackupPart\x129\n" +
-	"\arecords\x18\x01 \x03(\v2\x1f.playhead.store.v1.BackupRecordR\arecords\"\xea\x03\n" +
-	"\x0eRestoreRequest\x12:\n" +
-	"\x04step\x18\x01 \x01(\x0e2&.playhead.store.v1.RestoreRequest.StepR\x04step\x127\n" +
-	"\x06record\x18\x02 \x01(\v2\x1f.playhead.store.v1.BackupRecordR\x06record\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\rR\bchecksum\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x04 \x01(\x04R\tclusterId\x12#\n" +
-	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1d\n" +
-	"\n" +
-	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytes\x12%\n" +
-	"\x0ereplaces_store\x18\a \x01(\bR\rreplacesStore\x12&\n" +
-	"\x0fneeds_cold_tier\x18\b \x01(\bR\rneedsColdTier\x12\x17\n" +
-	"\anode_id\x18\t \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bterm_gap\x18\n" +
-	" \x01(\x04R\atermGap\x12\"\n" +
-	"\fparticipants\x18\v \x01(\rR\fparticipants\"=\n" +
-	"\x04Step\x12\t\n" +
-	"\x05BEGIN\x10\x00\x12\t\n" +
-	"\x05WRITE\x10\x01\x12\b\n" +
-	"\x04SYNC\x10\x02\x12\b\n" +
-	"\x04STOP\x10\x03\x12\v\n" +
-	"\aINSTALL\x10\x04\"\a\n" +
+	"\x13storepb/admin.proto\x12\x11playhead.store.v1\"\a\n" +
 	"\x05Empty\"A\n" +
 	"\x14WaitReclaimedRequest\x12#\n" +
 	"\rerases_values\x18\x02 \x01(\bR\ferasesValuesJ\x04\b\x01\x10\x02\"f\n" +
@@ -1214,9 +838,7 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +
-	"\x06titles\x18\x01 \x03(\fR\x06titles\"S\n" +
-	"\x0fRestoreResponse\x12@\n" +
-	"\fpurged_title\x18\x01 \x01(\v2\x1d.playhead.store.v1.TitleUsageR\vpurgedTitle2\xdf\v\n" +
+	"\x06titles\x18\x01 \x03(\fR\x06titles2\xe6\t\n" +
 	"\fAdminService\x12A\n" +
 	"\vCreateStore\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12@\n" +
 	"\n" +
@@ -1234,10 +856,7 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x12SetRetentionPolicy\x12\".playhead.store.v1.RetentionPolicy\x1a\x18.playhead.store.v1.Empty\x12b\n" +
 	"\rWaitReclaimed\x12'.playhead.store.v1.WaitReclaimedRequest\x1a(.playhead.store.v1.WaitReclaimedResponse\x12U\n" +
 	"\x10ListColdVersions\x12 .playhead.store.v1.TitleSelector\x1a\x1d.playhead.store.v1.TitleUsage0\x01\x12V\n" +
-	"\x12DeleteColdVersions\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.Empty\x12J\n" +
-	"\vExportIndex\x12\x18.playhead.store.v1.Empty\x1a\x1f.playhead.store.v1.BackupRecord0\x01\x12X\n" +
-	"\vRestoreNode\x12!.playhead.store.v1.RestoreRequest\x1a\".playhead.store.v1.RestoreResponse(\x010\x01\x12Q\n" +
-	"\x14ListIncompleteTitles\x12\x18.playhead.store.v1.Empty\x1a\x1d.playhead.store.v1.TitleUsage0\x01B(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
+	"\x12DeleteColdVersions\x12&.playhead.store.v1.RetireTitlesRequest\x1a\x18.playhead.store.v1.EmptyB(Z&github.com/dimora/playhead/api/storepbb\x06proto3"
 
 var (
 	file_storepb_admin_proto_rawDescOnce sync.Once
@@ -1251,76 +870,60 @@ func file_storepb_admin_proto_rawDescGZIP() []byte {
 	return file_storepb_admin_proto_rawDescData
 }
 
-var file_storepb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_storepb_admin_proto_goTypes = []any{
-	(RestoreRequest_Step)(0),      // 0: playhead.store.v1.RestoreRequest.Step
-	(*BackupRecord)(nil),          // 1: playhead.store.v1.BackupRecord
-	(*BackupPart)(nil),            // 2: playhead.store.v1.BackupPart
-	(*RestoreRequest)(nil),        // 3: playhead.store.v1.RestoreRequest
-	(*Empty)(nil),                 // 4: playhead.store.v1.Empty
-	(*WaitReclaimedRequest)(nil),  // 5: playhead.store.v1.WaitReclaimedRequest
-	(*WaitReclaimedResponse)(nil), // 6: playhead.store.v1.WaitReclaimedResponse
-	(*AddMemberRequest)(nil),      // 7: playhead.store.v1.AddMemberRequest
-	(*DeclareLostRequest)(nil),    // 8: playhead.store.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),   // 9: playhead.store.v1.DeclareLostResponse
-	(*SetDrainingRequest)(nil),    // 10: playhead.store.v1.SetDrainingRequest
-	(*NodeClock)(nil),             // 11: playhead.store.v1.NodeClock
-	(*TitleSelector)(nil),         // 12: playhead.store.v1.TitleSelector
-	(*RetentionPolicy)(nil),       // 13: playhead.store.v1.RetentionPolicy
-	(*TitleUsage)(nil),            // 14: playhead.store.v1.TitleUsage
-	(*EncodedEntry)(nil),          // 15: playhead.store.v1.EncodedEntry
-	(*RetireTitlesRequest)(nil),   // 16: playhead.store.v1.RetireTitlesRequest
-	(*RestoreResponse)(nil),       // 17: playhead.store.v1.RestoreResponse
-	nil,                           // 18: playhead.store.v1.DeclareLostResponse.AddressesEntry
+	(*Empty)(nil),                 // 0: playhead.store.v1.Empty
+	(*WaitReclaimedRequest)(nil),  // 1: playhead.store.v1.WaitReclaimedRequest
+	(*WaitReclaimedResponse)(nil), // 2: playhead.store.v1.WaitReclaimedResponse
+	(*AddMemberRequest)(nil),      // 3: playhead.store.v1.AddMemberRequest
+	(*DeclareLostRequest)(nil),    // 4: playhead.store.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),   // 5: playhead.store.v1.DeclareLostResponse
+	(*SetDrainingRequest)(nil),    // 6: playhead.store.v1.SetDrainingRequest
+	(*NodeClock)(nil),             // 7: playhead.store.v1.NodeClock
+	(*TitleSelector)(nil),         // 8: playhead.store.v1.TitleSelector
+	(*RetentionPolicy)(nil),       // 9: playhead.store.v1.RetentionPolicy
+	(*TitleUsage)(nil),            // 10: playhead.store.v1.TitleUsage
+	(*EncodedEntry)(nil),          // 11: playhead.store.v1.EncodedEntry
+	(*RetireTitlesRequest)(nil),   // 12: playhead.store.v1.RetireTitlesRequest
+	nil,                           // 13: playhead.store.v1.DeclareLostResponse.AddressesEntry
 }
 var file_storepb_admin_proto_depIdxs = []int32{
-	1,  // 0: playhead.store.v1.BackupPart.records:type_name -> playhead.store.v1.BackupRecord
-	0,  // 1: playhead.store.v1.RestoreRequest.step:type_name -> playhead.store.v1.RestoreRequest.Step
-	1,  // 2: playhead.store.v1.RestoreRequest.record:type_name -> playhead.store.v1.BackupRecord
-	18, // 3: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
-	14, // 4: playhead.store.v1.RestoreResponse.purged_title:type_name -> playhead.store.v1.TitleUsage
-	4,  // 5: playhead.store.v1.AdminService.CreateStore:input_type -> playhead.store.v1.Empty
-	4,  // 6: playhead.store.v1.AdminService.AcceptLoss:input_type -> playhead.store.v1.Empty
-	10, // 7: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
-	7,  // 8: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
-	8,  // 9: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
-	4,  // 10: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.Empty
-	12, // 11: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
-	12, // 12: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
-	12, // 13: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
-	16, // 14: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
-	4,  // 15: playhead.store.v1.AdminService.GetRetentionPolicy:input_type -> playhead.store.v1.Empty
-	13, // 16: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
-	5,  // 17: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.WaitReclaimedRequest
-	12, // 18: playhead.store.v1.AdminService.ListColdVersions:input_type -> playhead.store.v1.TitleSelector
-	16, // 19: playhead.store.v1.AdminService.DeleteColdVersions:input_type -> playhead.store.v1.RetireTitlesRequest
-	4,  // 20: playhead.store.v1.AdminService.ExportIndex:input_type -> playhead.store.v1.Empty
-	3,  // 21: playhead.store.v1.AdminService.RestoreNode:input_type -> playhead.store.v1.RestoreRequest
-	4,  // 22: playhead.store.v1.AdminService.ListIncompleteTitles:input_type -> playhead.store.v1.Empty
-	4,  // 23: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
-	4,  // 24: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
-	4,  // 25: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
-	4,  // 26: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
-	9,  // 27: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
-	11, // 28: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
-	14, // 29: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
-	12, // 30: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
-	15, // 31: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
-	4,  // 32: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
-	13, // 33: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
-	4,  // 34: playhead.store.v1.AdminService.SetRetentionPolicy:output_type -> playhead.store.v1.Empty
-	6,  // 35: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.WaitReclaimedResponse
-	14, // 36: playhead.store.v1.AdminService.ListColdVersions:output_type -> playhead.store.v1.TitleUsage
-	4,  // 37: playhead.store.v1.AdminService.DeleteColdVersions:output_type -> playhead.store.v1.Empty
-	1,  // 38: playhead.store.v1.AdminService.ExportIndex:output_type -> playhead.store.v1.BackupRecord
-	17, // 39: playhead.store.v1.AdminService.RestoreNode:output_type -> playhead.store.v1.RestoreResponse
-	14, // 40: playhead.store.v1.AdminService.ListIncompleteTitles:output_type -> playhead.store.v1.TitleUsage
-	23, // [23:41] is the sub-list for method output_type
-	5,  // [5:23] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
+	0,  // 1: playhead.store.v1.AdminService.CreateStore:input_type -> playhead.store.v1.Empty
+	0,  // 2: playhead.store.v1.AdminService.AcceptLoss:input_type -> playhead.store.v1.Empty
+	6,  // 3: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
+	3,  // 4: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
+	4,  // 5: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
+	0,  // 6: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.Empty
+	8,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
+	8,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
+	8,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
+	12, // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
+	0,  // 11: playhead.store.v1.AdminService.GetRetentionPolicy:input_type -> playhead.store.v1.Empty
+	9,  // 12: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
+	1,  // 13: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.WaitReclaimedRequest
+	8,  // 14: playhead.store.v1.AdminService.ListColdVersions:input_type -> playhead.store.v1.TitleSelector
+	12, // 15: playhead.store.v1.AdminService.DeleteColdVersions:input_type -> playhead.store.v1.RetireTitlesRequest
+	0,  // 16: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
+	0,  // 17: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
+	0,  // 18: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
+	0,  // 19: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
+	5,  // 20: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
+	7,  // 21: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
+	10, // 22: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
+	8,  // 23: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
+	11, // 24: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
+	0,  // 25: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
+	9,  // 26: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
+	0,  // 27: playhead.store.v1.AdminService.SetRetentionPolicy:output_type -> playhead.store.v1.Empty
+	2,  // 28: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.WaitReclaimedResponse
+	10, // 29: playhead.store.v1.AdminService.ListColdVersions:output_type -> playhead.store.v1.TitleUsage
+	0,  // 30: playhead.store.v1.AdminService.DeleteColdVersions:output_type -> playhead.store.v1.Empty
+	16, // [16:31] is the sub-list for method output_type
+	1,  // [1:16] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_storepb_admin_proto_init() }
@@ -1333,14 +936,13 @@ func file_storepb_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_admin_proto_rawDesc), len(file_storepb_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   18,
+			NumEnums:      0,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_storepb_admin_proto_goTypes,
 		DependencyIndexes: file_storepb_admin_proto_depIdxs,
-		EnumInfos:         file_storepb_admin_proto_enumTypes,
 		MessageInfos:      file_storepb_admin_proto_msgTypes,
 	}.Build()
 	File_storepb_admin_proto = out.File

@@ -19,24 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_CreateStore_FullMethodName          = "/playhead.store.v1.AdminService/CreateStore"
-	AdminService_AcceptLoss_FullMethodName           = "/playhead.store.v1.AdminService/AcceptLoss"
-	AdminService_SetDraining_FullMethodName          = "/playhead.store.v1.AdminService/SetDraining"
-	AdminService_AddMember_FullMethodName            = "/playhead.store.v1.AdminService/AddMember"
-	AdminService_DeclareLost_FullMethodName          = "/playhead.store.v1.AdminService/DeclareLost"
-	AdminService_RecordWatchedTitles_FullMethodName  = "/playhead.store.v1.AdminService/RecordWatchedTitles"
-	AdminService_ListTitles_FullMethodName           = "/playhead.store.v1.AdminService/ListTitles"
-	AdminService_FindPurgedTitles_FullMethodName     = "/playhead.store.v1.AdminService/FindPurgedTitles"
-	AdminService_ListEntries_FullMethodName          = "/playhead.store.v1.AdminService/ListEntries"
-	AdminService_RetireTitles_FullMethodName         = "/playhead.store.v1.AdminService/RetireTitles"
-	AdminService_GetRetentionPolicy_FullMethodName   = "/playhead.store.v1.AdminService/GetRetentionPolicy"
-	AdminService_SetRetentionPolicy_FullMethodName   = "/playhead.store.v1.AdminService/SetRetentionPolicy"
-	AdminService_WaitReclaimed_FullMethodName        = "/playhead.store.v1.AdminService/WaitReclaimed"
-	AdminService_ListColdVersions_FullMethodName     = "/playhead.store.v1.AdminService/ListColdVersions"
-	AdminService_DeleteColdVersions_FullMethodName   = "/playhead.store.v1.AdminService/DeleteColdVersions"
-	AdminService_ExportIndex_FullMethodName          = "/playhead.store.v1.AdminService/ExportIndex"
-	AdminService_RestoreNode_FullMethodName          = "/playhead.store.v1.AdminService/RestoreNode"
-	AdminService_ListIncompleteTitles_FullMethodName = "/playhead.store.v1.AdminService/ListIncompleteTitles"
+	AdminService_CreateStore_FullMethodName         = "/playhead.store.v1.AdminService/CreateStore"
+	AdminService_AcceptLoss_FullMethodName          = "/playhead.store.v1.AdminService/AcceptLoss"
+	AdminService_SetDraining_FullMethodName         = "/playhead.store.v1.AdminService/SetDraining"
+	AdminService_AddMember_FullMethodName           = "/playhead.store.v1.AdminService/AddMember"
+	AdminService_DeclareLost_FullMethodName         = "/playhead.store.v1.AdminService/DeclareLost"
+	AdminService_RecordWatchedTitles_FullMethodName = "/playhead.store.v1.AdminService/RecordWatchedTitles"
+	AdminService_ListTitles_FullMethodName          = "/playhead.store.v1.AdminService/ListTitles"
+	AdminService_FindPurgedTitles_FullMethodName    = "/playhead.store.v1.AdminService/FindPurgedTitles"
+	AdminService_ListEntries_FullMethodName         = "/playhead.store.v1.AdminService/ListEntries"
+	AdminService_RetireTitles_FullMethodName        = "/playhead.store.v1.AdminService/RetireTitles"
+	AdminService_GetRetentionPolicy_FullMethodName  = "/playhead.store.v1.AdminService/GetRetentionPolicy"
+	AdminService_SetRetentionPolicy_FullMethodName  = "/playhead.store.v1.AdminService/SetRetentionPolicy"
+	AdminService_WaitReclaimed_FullMethodName       = "/playhead.store.v1.AdminService/WaitReclaimed"
+	AdminService_ListColdVersions_FullMethodName    = "/playhead.store.v1.AdminService/ListColdVersions"
+	AdminService_DeleteColdVersions_FullMethodName  = "/playhead.store.v1.AdminService/DeleteColdVersions"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -78,13 +75,6 @@ type AdminServiceClient interface {
 	ListColdVersions(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
 	// DeleteColdVersions deletes all objects of retired title versions from the cold tier.
 	DeleteColdVersions(ctx context.Context, in *RetireTitlesRequest, opts ...grpc.CallOption) (*Empty, error)
-	// ExportIndex sends the files of an index that includes everything that was committed before the call.
-	ExportIndex(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupRecord], error)
-	// RestoreNode replaces the data of the called node. The node answers each step but WRITE. Unless the
-	// call reaches INSTALL, the node keeps its data. After STOP it restarts when the call ends.
-	RestoreNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RestoreRequest, RestoreResponse], error)
-	// ListIncompleteTitles lists the cold tier, and returns the title versions of which a pack is missing or truncated.
-	ListIncompleteTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
 }
 
 type adminServiceClient struct {
@@ -272,57 +262,6 @@ func (c *adminServiceClient) DeleteColdVersions(ctx context.Context, in *RetireT
 	return out, nil
 }
 
-func (c *adminServiceClient) ExportIndex(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupRecord], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &AdminService_ServiceDesc.Streams[3], AdminService_ExportIndex_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[Empty, BackupRecord]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type AdminService_ExportIndexClient = grpc.ServerStreamingClient[BackupRecord]
-
-func (c *adminServiceClient) RestoreNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RestoreRequest, RestoreResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &AdminService_ServiceDesc.Streams[4], AdminService_RestoreNode_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RestoreRequest, RestoreResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type AdminService_RestoreNodeClient = grpc.BidiStreamingClient[RestoreRequest, RestoreResponse]
-
-func (c *adminServiceClient) ListIncompleteTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &AdminService_ServiceDesc.Streams[5], AdminService_ListIncompleteTitles_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[Empty, TitleUsage]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type AdminService_ListIncompleteTitlesClient = grpc.ServerStreamingClient[TitleUsage]
-
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -362,13 +301,6 @@ type AdminServiceServer interface {
 	ListColdVersions(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error
 	// DeleteColdVersions deletes all objects of retired title versions from the cold tier.
 	DeleteColdVersions(context.Context, *RetireTitlesRequest) (*Empty, error)
-	// ExportIndex sends the files of an index that includes everything that was committed before the call.
-	ExportIndex(*Empty, grpc.ServerStreamingServer[BackupRecord]) error
-	// RestoreNode replaces the data of the called node. The node answers each step but WRITE. Unless the
-	// call reaches INSTALL, the node keeps its data. After STOP it restarts when the call ends.
-	RestoreNode(grpc.BidiStreamingServer[RestoreRequest, RestoreResponse]) error
-	// ListIncompleteTitles lists the cold tier, and returns the title versions of which a pack is missing or truncated.
-	ListIncompleteTitles(*Empty, grpc.ServerStreamingServer[TitleUsage]) error
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -423,15 +355,6 @@ func (UnimplementedAdminServiceServer) ListColdVersions(*TitleSelector, grpc.Ser
 }
 func (UnimplementedAdminServiceServer) DeleteColdVersions(context.Context, *RetireTitlesRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteColdVersions not implemented")
-}
-func (UnimplementedAdminServiceServer) ExportIndex(*Empty, grpc.ServerStreamingServer[BackupRecord]) error {
-	return status.Error(codes.Unimplemented, "method ExportIndex not implemented")
-}
-func (UnimplementedAdminServiceServer) RestoreNode(grpc.BidiStreamingServer[RestoreRequest, RestoreResponse]) error {
-	return status.Error(codes.Unimplemented, "method RestoreNode not implemented")
-}
-func (UnimplementedAdminServiceServer) ListIncompleteTitles(*Empty, grpc.ServerStreamingServer[TitleUsage]) error {
-	return status.Error(codes.Unimplemented, "method ListIncompleteTitles not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -703,35 +626,6 @@ func _AdminService_DeleteColdVersions_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _AdminService_ExportIndex_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Empty)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(AdminServiceServer).ExportIndex(m, &grpc.GenericServerStream[Empty, BackupRecord]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type AdminService_ExportIndexServer = grpc.ServerStreamingServer[BackupRecord]
-
-func _AdminService_RestoreNode_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(AdminServiceServer).RestoreNode(&grpc.GenericServerStream[RestoreRequest, RestoreResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type AdminService_RestoreNodeServer = grpc.BidiStreamingServer[RestoreRequest, RestoreResponse]
-
-func _AdminService_ListIncompleteTitles_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Empty)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(AdminServiceServer).ListIncompleteTitles(m, &grpc.GenericServerStream[Empty, TitleUsage]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type AdminService_ListIncompleteTitlesServer = grpc.ServerStreamingServer[TitleUsage]
-
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -802,22 +696,6 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListColdVersions",
 			Handler:       _AdminService_ListColdVersions_Handler,
-			ServerStreams: true,
-		},
-		{
-			StreamName:    "ExportIndex",
-			Handler:       _AdminService_ExportIndex_Handler,
-			ServerStreams: true,
-		},
-		{
-			StreamName:    "RestoreNode",
-			Handler:       _AdminService_RestoreNode_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-		{
-			StreamName:    "ListIncompleteTitles",
-			Handler:       _AdminService_ListIncompleteTitles_Handler,
 			ServerStreams: true,
 		},
 	},

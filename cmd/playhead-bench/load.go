@@ -25,6 +25,8 @@ func addReplayFlags(flags *pflag.FlagSet, config *load.Config) {
 			"(default: 600ms if another gateway is ready; otherwise, or after a slow answer, 2s)")
 	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
 	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
+	flags.BoolVar(&config.UsesWarmRanges, "warm-ranges", false,
+		"implies --warm; viewers who start in a popular stretch request only the first 4 KiB of each segment")
 	flags.UintVar(&config.HashInterval, "hash-one-in", 1,
 		"hash and parse one in so many segments, and discard the bytes of the others")
 }
@@ -38,13 +40,16 @@ func newLoadCommand() *cobra.Command {
 	gateways, viewers := addGatewayFlags(command), addViewerFlags(command)
 	tracePath, reportPath, calibrationPaths := addTraceFlag(command), addReportFlag(command), addCalibrationFlag(command)
 	var config load.Config
+	download := addDownloadFlags(command)
 	flags := command.Flags()
 	addReplayFlags(flags, &config)
 	isWarm := flags.Bool("warm", false, "count the popular stretches of calibrated titles as ready at the start")
 	startSeconds := flags.Int64("start-at", 0, "Unix time of trace time 0, the same for every subset (default: when ready)")
 	measurementsPath := flags.String("measurements", "", "file for the raw measurements, which merge reads")
 	historyPath := flags.String("history", "", "file for every request and its outcome, which audit and check read")
+	command.MarkFlagsMutuallyExclusive("warm-ranges", "history")
 	command.MarkFlagsMutuallyExclusive("hash-one-in", "history")
+	command.MarkFlagsMutuallyExclusive("download", "measurements")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
 			return err
@@ -59,7 +64,10 @@ func newLoadCommand() *cobra.Command {
 		if config.Trace, err = readTraceFile(command, *tracePath, *calibrationPaths...); err != nil {
 			return err
 		}
-		if *isWarm {
+		if config.Download, err = download.addToCalibratedTrace(command, config.Trace, *calibrationPaths); err != nil {
+			return err
+		}
+		if *isWarm || config.UsesWarmRanges {
 			config.ReadyAtStart = workload.ListPopularSegments(config.Trace)
 		}
 		if *startSeconds != 0 {
@@ -121,6 +129,7 @@ func newWarmCommand() *cobra.Command {
 	}
 	flags, calibrationPaths := addGatewayFlags(command), addCalibrationFlag(command)
 	tracePath := command.Flags().String("trace", "", "encode only the popular titles that this trace plays")
+	fillsCaches := command.Flags().Bool("fill-caches", false, "then request each segment from every gateway")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		gateways, err := flags.openGateways()
 		if err != nil {
@@ -131,7 +140,7 @@ func newWarmCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return load.WarmPopularStretches(command.Context(), gateways, titles, newLogger(command))
+		return load.WarmPopularStretches(command.Context(), gateways, titles, *fillsCaches, newLogger(command))
 	}
 	return command
 }
@@ -146,4 +155,38 @@ func readPopularTitles(command *cobra.Command, tracePath string, calibrationPath
 		return nil, err
 	}
 	return slices.DeleteFunc(replayed.Titles, func(title *trace.Title) bool { return !workload.IsPopular(title) }), nil
+}
+
+func newAuditLoadCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit-load MEASUREMENTS",
+		Short: "Fetch every ready segment of one generator, from gateways that have just started",
+		Args:  cobra.ExactArgs(1),
+	}
+	gateways, tracePath, calibrationPaths := addGatewayFlags(command), addTraceFlag(command), addCalibrationFlag(command)
+	isWarm := command.Flags().Bool("warm", false, "divide the popular stretches between the generators")
+	outputPath := command.Flags().String("output", "", "file for the measurements with the results of the audit, which merge reads")
+	requireFlags(command, "output")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		measured, err := readFile(command, paths[0], report.ReadMeasurements)
+		if err := cmp.Or(err, checkWritable(*outputPath)); err != nil {
+			return err
+		}
+		config := load.Config{Logger: newLogger(command)}
+		if config.Trace, err = readTraceFile(command, *tracePath, *calibrationPaths...); err != nil {
+			return err
+		}
+		if *isWarm {
+			config.ReadyAtStart = workload.ListPopularSegments(config.Trace)
+		}
+		if config.Gateways, err = gateways.openGateways(); err != nil {
+			return err
+		}
+		defer config.Gateways.Close()
+		if err = load.AuditMeasurements(command.Context(), config, measured); err == nil && measured.ViolationCount > 0 {
+			err = fmt.Errorf("found %d violations, first: %s", measured.ViolationCount, measured.Violations[0])
+		}
+		return errors.Join(err, writeFile(command, *outputPath, measured.Write))
+	}
+	return command
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,17 +12,15 @@ import (
 	"github.com/dimora/playhead/internal/bench/policy"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/simulator"
-	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/worker"
 )
 
 const (
-	maxSchedulerCount      = 64
-	maxLargeWorkerCount    = 10_000
-	maxDownloadConnections = 10_000
-	maxDelay               = time.Second
-	maxLookAhead           = 24 * time.Hour
+	maxSchedulerCount   = 64
+	maxLargeWorkerCount = 10_000
+	maxDelay            = time.Second
+	maxLookAhead        = 24 * time.Hour
 	// minConcurrentEventsPerRoundTrip is the rate of trace events of about 6,000 viewers at the default round trip.
 	minConcurrentEventsPerRoundTrip = 0.15
 )
@@ -37,7 +34,7 @@ func newSimulateCommand() *cobra.Command {
 	cluster, viewers := addClusterFlags(command), addViewerFlags(command)
 	cluster.addWarmFlag(command)
 	tracePath, reportPath := addTraceFlag(command), addReportFlag(command)
-	calibrationPaths := addCalibrationFlag(command)
+	download, calibrationPaths := addDownloadFlags(command), addCalibrationFlag(command)
 	var config simulator.Config
 	var selected policy.Config
 	flags := command.Flags()
@@ -54,19 +51,16 @@ func newSimulateCommand() *cobra.Command {
 	hardware := flags.String("hardware", "ideal",
 		"fake, ffmpeg or resident replaces the delays and costs by those measured on single-core machines")
 	flags.IntVar(&config.GatewayCount, "gateways", 1, "number of gateways")
-	flags.BoolVar(&config.HasSharedCache, "shared-cache", false, "serve repeated requests from a cache that gateways do not see")
 	flags.DurationVar(&config.DemandDelay, "demand-delay", 0,
 		"time by which the requests of every second viewer overtake its demand")
 	flags.Float64Var(&config.StoreBytesPerSecond, "store-bytes-per-second", 0,
 		"rate of publishes that the store takes (default: no limit)")
-	flags.IntVar(&config.Download.ConnectionCount, "download", 0, "concurrent 720p requests of a download tool beside the viewers")
-	flags.StringVar(&config.Download.SessionMode, "download-sessions", viewer.SessionsNone, strings.Join(viewer.SessionModes, ", "))
 	overrides := flags.String("tuning", "{}", "YAML with lowercase fields of the scheduler's Tuning, such as 'minwaittarget: 500ms'")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if selected.Tuning, err = parseTuning(*overrides); err != nil {
 			return fmt.Errorf("--tuning: %w", err)
 		}
-		config.Player, config.IsExcluded = viewers.Player, viewers.isExcluded
+		config.Player, config.IsExcluded, config.Download = viewers.Player, viewers.isExcluded, download.Download
 		if config.NewPolicy, err = selected.GetConstructor(); err != nil {
 			return err
 		}
@@ -82,8 +76,9 @@ func newSimulateCommand() *cobra.Command {
 		if config.Trace, err = cluster.readTrace(command, *tracePath, *calibrationPaths...); err != nil {
 			return err
 		}
-		if err := config.Download.AddTitles(config.Trace); err != nil {
-			return fmt.Errorf("--download: %w", err)
+		config.Download, err = download.addToTrace(config.Trace)
+		if err := cmp.Or(err, config.Trace.CheckCosts()); err != nil {
+			return err
 		}
 		eventsPerRoundTrip := float64(len(config.Trace.Events)) * config.RoundTrip.Seconds() / (config.Trace.Duration.Seconds() + 1)
 		config.IsConcurrent = selected.IsProduction() && eventsPerRoundTrip >= minConcurrentEventsPerRoundTrip
@@ -124,11 +119,6 @@ func validateSimulation(config simulator.Config, selected policy.Config) error {
 		return fmt.Errorf("--demand-delay is %s, expected 0 to %s", config.DemandDelay, maxDelay)
 	case !(config.StoreBytesPerSecond == 0 || config.StoreBytesPerSecond >= 1):
 		return fmt.Errorf("--store-bytes-per-second is %g, expected 0 or at least 1", config.StoreBytesPerSecond)
-	case config.Download.ConnectionCount < 0 || config.Download.ConnectionCount > maxDownloadConnections:
-		return fmt.Errorf("--download is %d, expected 0 to %d", config.Download.ConnectionCount, maxDownloadConnections)
-	case !slices.Contains(viewer.SessionModes, config.Download.SessionMode):
-		return fmt.Errorf("--download-sessions is %q, expected one of %s",
-			config.Download.SessionMode, strings.Join(viewer.SessionModes, ", "))
 	case selected.LookAhead < 0 || selected.LookAhead > maxLookAhead:
 		return fmt.Errorf("--look-ahead is %s, expected 0 to %s", selected.LookAhead, maxLookAhead)
 	case selected.IsProduction() && selected.LookAhead != 0:

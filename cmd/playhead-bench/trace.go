@@ -31,8 +31,8 @@ func newTraceCommand() *cobra.Command {
 	flags.DurationVar(&config.StormAt, "storm-at", 0, "time at which 30% of the viewers jump to one cold moment, in any workload")
 	flags.DurationVar(&config.ArrivalDuration, "arrive-within", 0, "time over which viewers arrive evenly (default: most in 10s)")
 	flags.Float64Var(&config.OriginalShare, "original-share", 0, "share of the viewers who play only originals")
-	peakLoad := flags.Float64("peak-load", 0, "choose --viewers so that the peak load on --workers is just below this value")
-	command.MarkFlagsMutuallyExclusive("viewers", "peak-load")
+	peakLoad := flags.Float64("peak-load", 0,
+		"choose --viewers, or with --viewers their warm share, so that the peak load on --workers is just below this value")
 	cluster, calibrationPaths := addClusterFlags(command), addCalibrationFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if !(*seconds >= 1 && *seconds <= trace.MaxSeconds) {
@@ -46,10 +46,9 @@ func newTraceCommand() *cobra.Command {
 			if err := cmp.Or(validatePeakLoad(*peakLoad), cluster.validate()); err != nil {
 				return err
 			}
-			if config.ViewerCount, err = workload.FindViewerCount(config, cluster.Cluster, *peakLoad); err != nil {
+			if err := fitPeakLoad(command, &config, cluster.Cluster, *peakLoad); err != nil {
 				return err
 			}
-			command.PrintErrf("--viewers %d\n", config.ViewerCount)
 		}
 		lines, err := workload.Generate(config)
 		if err != nil {
@@ -58,6 +57,17 @@ func newTraceCommand() *cobra.Command {
 		return trace.Write(command.OutOrStdout(), lines)
 	}
 	return command
+}
+
+func fitPeakLoad(command *cobra.Command, config *workload.Config, cluster report.Cluster, peakLoad float64) (err error) {
+	if command.Flags().Changed("viewers") {
+		if config.PopularShare, err = workload.FindPopularShare(*config, cluster, peakLoad); err == nil {
+			command.PrintErrf("%.2f%% of the viewers play warm stretches\n", 100*config.PopularShare)
+		}
+	} else if config.ViewerCount, err = workload.FindViewerCount(*config, cluster, peakLoad); err == nil {
+		command.PrintErrf("--viewers %d\n", config.ViewerCount)
+	}
+	return err
 }
 
 func validatePeakLoad(peakLoad float64) error {

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dimora/playhead/internal/credential/token"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/memory"
@@ -73,13 +72,10 @@ func newGatewayCommand() *cobra.Command {
 	// It lets any CDN hold protected titles. It is off because it costs CPU time for each byte: see journal/encrypted-delivery.md.
 	flags.BoolVar(&encryptsDelivery, "encrypt-delivery", false, "serve HLS AES-128, whose segments any shared cache may hold")
 	flags.StringSliceVar(&config.CORSOrigins, "cors-origins", nil, "other origins whose pages may call the API, or * for all")
-	flags.StringSliceVar(&config.EmbedOrigins, "embed-origins", nil,
-		"other origins whose pages may frame and control /embed/{id}, or * for all (default: those of --cors-origins)")
 	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil,
 		"addresses or networks of the proxies whose X-Forwarded-For header names the client")
 	flags.BoolVar(&config.RequiresIndex, "require-index", false, "index a title at its first play, and make its viewers wait")
 	flags.StringVar(&config.AccessLogPath, "access-log", "", "file that gets a JSON line for each request, or - for standard output")
-	flags.DurationVar(&config.LateThreshold, "late-threshold", demand.MustDeadline, "log the stages of requests that take longer")
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "access-log"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "token-keys"))
 	cobra.CheckErr(cobra.MarkFlagFilename(flags, "revoked-tokens"))

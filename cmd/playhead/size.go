@@ -68,7 +68,7 @@ Viewers are assumed to seek every minute and to change titles every two.`,
 	flags.StringArrayVar(&config.Archive.IdentityFiles, "identity", nil, "age key file that decrypts titles; repeat for several")
 	flags.Uint32Var(&options.originalMaxBitsPerSecond, "original-max-bitrate", remux.DefaultMaxBitsPerSecond,
 		"the workers' value of this flag")
-	flags.Uint32Var(&options.titleCount, "title-count", 0, "titles of the archive, if SOURCE lacks some (default: those listed)")
+	flags.Uint32Var(&options.titleCount, "title-count", 0, "titles to prepare, if SOURCE has only some yet (default: those listed)")
 	flags.Uint32Var(&options.slotCount, "idle-slots", 0, "worker slots that index and warm (default: the predicted worker cores)")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("viewers"))
@@ -120,12 +120,12 @@ func (o *sizeOptions) printPrediction(command *cobra.Command) error {
 	} else if scenario.OriginalShare > 0 && sample.OriginalCount == 0 {
 		return fmt.Errorf("--original-share is %v, but no sampled title has an original", scenario.OriginalShare)
 	}
-	scenario.TitleCount = cmp.Or(int(o.titleCount), sample.TitleCount)
 	result := sizeResult{
 		Sample: sample, Scenario: scenario, LargeWorkerCount: sample.CountLargeWorkers(scenario),
 		Stored: sample.PredictResources(scenario, false), DigestOnly: sample.PredictResources(scenario, true),
 	}
-	result.Preparation = sample.PredictPreparation(scenario.TitleCount, cmp.Or(int(o.slotCount), result.DigestOnly.WorkerCores))
+	result.Preparation = sample.PredictPreparation(
+		cmp.Or(int(o.titleCount), sample.TitleCount), cmp.Or(int(o.slotCount), result.DigestOnly.WorkerCores))
 	return printDocument(command.OutOrStdout(), result, o.isJSON, describeSize)
 }
 
@@ -160,15 +160,6 @@ func describeSize(text *report, result sizeResult) {
 	}
 	addMode("stored", result.Stored)
 	addMode("digest-only", result.DigestOnly)
-	text.startTable("A YEAR WITH A COLD TIER", "PUBLISHES", "DISK OF EACH NODE", "ITS INBOUND LINK",
-		fmt.Sprintf("WITH %d DOWN", (scenario.StoreNodeCount-1)/2), "BUCKET")
-	addYear := func(name string, year sizing.Year) {
-		formatLink := func(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") }
-		text.addRow(name, formatEstimate(year.PublishesPerSecond)+"/s", humanize.Bytes(uint64(year.NodeDiskBytes)),
-			formatLink(year.LinkBytesPerSecond), formatLink(year.DegradedLinkBytesPerSecond), humanize.Bytes(uint64(year.BucketBytes)))
-	}
-	addYear("stored", result.Stored.Year)
-	addYear("digest-only", result.DigestOnly.Year)
 	steps := result.Preparation
 	text.startTable("STEP", "TITLES", fmt.Sprintf("HOURS, %d SLOTS", steps.SlotCount), "SOURCE REQUESTS")
 	addStep := func(name string, step sizing.Step) {

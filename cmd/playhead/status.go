@@ -122,10 +122,6 @@ func describeScheduling(text *report, status *client.Status) {
 		text.addRow("Must wait", fmt.Sprintf("p50 %.2fs, p99 %.2fs, max %.2fs over %d cold segments, %d still overdue (promise: %s)",
 			wait.P50, wait.P99, wait.Max, wait.Count, status.OverdueCount, demand.MustDeadline))
 	}
-	if seen := status.Experience; seen.PlaySeconds+seen.StallSeconds > 0 {
-		text.addRow("Viewers", fmt.Sprintf("start-up p50 %.2fs, p99 %.2fs; seek p50 %.2fs, p99 %.2fs; stalls: %d, %.2f%% of the time",
-			seen.Startup.P50, seen.Startup.P99, seen.Seek.P50, seen.Seek.P99, seen.StallCount, 100*seen.RebufferRatio))
-	}
 	text.addRow("Admission", fmt.Sprintf("%d sessions waiting", status.WaitingSessionCount))
 	text.addRow("Worker slots", fmt.Sprintf("%d of %d in use", status.BusySlots, status.WorkerSlots))
 	text.addRow("Encode time", fmt.Sprintf("%.0fs, %s wasted", encodeTime.Total, formatShare(encodeTime.Wasted, encodeTime.Total)))

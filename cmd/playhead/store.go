@@ -75,7 +75,7 @@ func newStoreCommand() *cobra.Command {
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", config.ScrubInterval, "delay between two scrubs")
 	command.AddCommand(
 		newStoreInitCommand(), newStoreAddCommand(), newStoreRemoveCommand(), newStoreDeclareLostCommand(), newStoreWaitCommand(),
-		newStoreRetentionCommand(), newStoreBackupCommand(), newStoreCheckBackupCommand(), newStoreRestoreCommand(),
+		newStoreRetentionCommand(),
 	)
 	return command
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -53,17 +52,6 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 			options.config.ConnectToStore = func(addresses []string) (*admin.Client, error) {
 				return connectToStore(rpc.Security{TLSDirectory: command.Flag("tls-dir").Value.String()}, addresses)
 			}
-			if location := command.Flag("from-backup").Value.String(); location != "" {
-				options.config.RestoreStore = func(ctx context.Context, store *admin.Client) error {
-					restored, err := restoreBackup(ctx, command, store, location, false)
-					if err != nil {
-						return err
-					} else if err := checkRestoredPacks(ctx, command, store, restored); err != nil {
-						command.PrintErrln("Warning:", err) // The purge that it asks for needs the running cluster.
-					}
-					return nil
-				}
-			}
 			return launcher.Run(command.Context(), options.config)
 		},
 	}
@@ -71,7 +59,6 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 	flags.StringVar(&options.config.DataDirectory, "data-dir", defaultDataDirectory, "directory of the store, keys and logs")
 	flags.StringVar(&options.config.Listen, "listen", defaultGatewayAddress, "address of the first gateway; port 0 picks free ports")
 	flags.BoolVar(&options.config.ShouldRestart, "restart", true, "start a node again when it exits")
-	flags.String("from-backup", "", "location of a backup that fills the store of a new --data-dir")
 	flags.IntVar(&options.gateways, "gateways", 1, "number of gateways")
 	flags.IntVar(&options.schedulers, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&options.stores, "stores", launcher.DefaultStoreCount,

@@ -3,9 +3,6 @@ package claim
 import (
 	"slices"
 	"time"
-
-	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -32,12 +29,6 @@ func CanPreempt(slack, cost, victimSlack time.Duration) bool {
 		return slack < MaxForegroundSlack || victimSlack == IdleSlack
 	}
 	return slack < 0 && victimSlack >= max(slack+cost, minVictimSlack)
-}
-
-// CanTakeSlot is CanPreempt for work on track. An image is never out of slack, but it is short and somebody waits
-// for it, so it also preempts work that has much more slack.
-func CanTakeSlot(track segment.Track, slack, cost, victimSlack time.Duration) bool {
-	return CanPreempt(slack, cost, victimSlack) || track.Kind() == segment.KindImage && victimSlack > slack+demand.MustHorizon
 }
 
 // Slots holds the slack of the work in each slot of a worker.

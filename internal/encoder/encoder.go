@@ -66,8 +66,6 @@ type Job struct {
 	Part segment.Part
 	// NextParts follow Part without a gap. Encode emits each of them too, with the same index.
 	NextParts []segment.Part
-	// ImageFrame is set by an encoder that makes an image from this one frame of Segments.
-	ImageFrame *int64
 	// Tier is the urgency at the start of the job. IsBlocking means that a viewer waits for its first segment.
 	Tier       demand.Tier
 	IsBlocking bool

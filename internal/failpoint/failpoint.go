@@ -60,7 +60,6 @@ const (
 	StartSkipsLoggedCommits Name = "start-skips-logged-commits"
 	PurgeKeepsShards        Name = "purge-keeps-shards"
 	MergeDeletesPacks       Name = "merge-deletes-packs"
-	RestoreSkipsSync        Name = "restore-skips-sync"
 )
 
 // Further bugs that the simulation of the store must report.

@@ -4,31 +4,18 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"github.com/rs/cors"
-	"golang.org/x/net/idna"
 )
 
 const preflightCacheSeconds = 7200
 
-// normalizeOrigins replaces each element of origins with its ASCII form, which browsers send. Chromium would ignore a
-// frame-ancestors directive with any other character, and so let every site frame the player.
-func normalizeOrigins(flagName string, origins []string) error {
-	profile := idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
-	for index, origin := range origins {
-		if origin == "*" {
-			continue
-		}
+func validateOrigins(origins []string) error {
+	for _, origin := range origins {
 		parsed, err := url.Parse(origin)
-		if err == nil && parsed.Host != "" && origin == parsed.Scheme+"://"+parsed.Host {
-			host, err := profile.ToASCII(parsed.Hostname())
-			origins[index] = parsed.Scheme + "://" + strings.Replace(parsed.Host, parsed.Hostname(), host, 1)
-			if err == nil && !strings.ContainsAny(host, ";, ") {
-				continue
-			}
+		if origin != "*" && (err != nil || parsed.Host == "" || origin != parsed.Scheme+"://"+parsed.Host) {
+			return fmt.Errorf("--cors-origins has %q, expected * or SCHEME://HOST[:PORT] without a path", origin)
 		}
-		return fmt.Errorf("%s has %q, expected * or SCHEME://HOST[:PORT] without a path", flagName, origin)
 	}
 	return nil
 }

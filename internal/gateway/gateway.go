@@ -71,8 +71,6 @@ type Config struct {
 	DeliveryKeys httpapi.DeliveryKeys
 	// CORSOrigins lists the other origins whose pages may call the API.
 	CORSOrigins []string
-	// EmbedOrigins lists those that may frame the player. If nil, it is CORSOrigins.
-	EmbedOrigins []string
 	// TrustedProxies lists the networks, in CIDR notation, whose X-Forwarded-For header names the client.
 	TrustedProxies []string
 	// RequiresIndex makes the first viewers of a title wait for a read of its whole source, so that no answer depends on unread
@@ -80,29 +78,17 @@ type Config struct {
 	RequiresIndex bool
 	// AccessLogPath is empty by default, because a line costs CPU and disk for every segment: see journal/health.md.
 	AccessLogPath string
-	// LateThreshold is httpapi.Config.LateThreshold.
-	LateThreshold time.Duration
-}
-
-// validateConfig also normalizes the elements of config.CORSOrigins and config.EmbedOrigins.
-func validateConfig(config Config) error {
-	err := errors.Join(normalizeOrigins("--cors-origins", config.CORSOrigins),
-		normalizeOrigins("--embed-origins", config.EmbedOrigins))
-	if config.CacheBytes < MinCacheBytes {
-		err = errors.Join(err, fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, MinCacheBytes))
-	}
-	if config.LateThreshold < 0 {
-		err = errors.Join(err, fmt.Errorf("--late-threshold is %s, expected a positive duration", config.LateThreshold))
-	}
-	return err
 }
 
 // Run serves viewers until ctx is done and the requests in progress have drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
 	tokens, err := startVerifier(ctx, n, config)
 	trustedProxies, proxyErr := parseTrustedProxies(config.TrustedProxies)
-	if err := errors.Join(err, proxyErr, validateConfig(config)); err != nil {
+	if err := errors.Join(err, proxyErr, validateOrigins(config.CORSOrigins)); err != nil {
 		return err
+	}
+	if config.CacheBytes < MinCacheBytes {
+		return fmt.Errorf("--cache-bytes is %d, expected at least %d", config.CacheBytes, MinCacheBytes)
 	}
 	accessLog, flushAccessLog, err := openAccessLog(config.AccessLogPath, n.Logger)
 	if err != nil {
@@ -161,7 +147,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		Sessions: table, Schedulers: router, Workers: workers, Store: config.Store, Tokens: tokens,
 		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex, DeliveryKeys: config.DeliveryKeys,
 		TitleIndex: titleIndex, Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
-		LateThreshold: config.LateThreshold,
 	}
 	addJobs(componentContext, &api, config.Store, &failures)
 	components.Go(func() { api.Jobs.Run(componentContext) })
@@ -170,15 +155,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 // serveAPI returns when ctx is done and the requests in progress have drained.
 func serveAPI(ctx context.Context, n *node.Node, config Config, api httpapi.Config, checkReadiness func() error) error {
-	if config.EmbedOrigins == nil {
-		config.EmbedOrigins = config.CORSOrigins
-	}
-	pages, err := web.NewHandler(config.EmbedOrigins)
-	if err != nil {
-		return err
-	}
 	mux := http.NewServeMux()
-	mux.Handle("/", pages)
+	mux.Handle("/", web.NewHandler())
 	n.RegisterHealthRoutes(mux)
 	httpapi.RegisterRoutes(mux, api)
 	listener, err := n.ListenHTTP(ctx, config.Listen)

@@ -34,27 +34,11 @@ var discardLogger = slog.New(slog.DiscardHandler)
 func TestInvalidConfigNamesItsFlag(t *testing.T) {
 	for expected, config := range map[string]Config{
 		"pass --token-keys or --token-jwks, or --insecure": {Listen: ":0"},
-		"--token-keys: ":  {Tokens: token.Config{KeysPath: t.TempDir()}},
-		"--cors-origins":  {Listen: "127.0.0.1:0", CORSOrigins: []string{"https://example.com/"}},
-		"--embed-origins": {Listen: "127.0.0.1:0", EmbedOrigins: []string{"https://example.com;sandbox"}},
-		"--cache-bytes":   {Listen: "127.0.0.1:0"},
+		"--token-keys: ": {Tokens: token.Config{KeysPath: t.TempDir()}},
+		"--cors-origins": {Listen: "127.0.0.1:0", CORSOrigins: []string{"https://example.com/"}},
+		"--cache-bytes":  {Listen: "127.0.0.1:0"},
 	} {
 		require.ErrorContains(t, Run(t.Context(), node.New("gateway", discardLogger), config), expected)
-	}
-}
-
-func TestOriginsBecomeASCII(t *testing.T) {
-	for origin, expected := range map[string]string{
-		"https://*.Bücher.example": "https://*.xn--bcher-kva.example", "https://пример.рф:8443": "https://xn--e1afmkfd.xn--p1ai:8443",
-		"https://site.example\u200b": "https://site.example", "http://[::1]:8080": "http://[::1]:8080",
-		"http://r3--my_host": "http://r3--my_host",
-	} {
-		config := Config{CacheBytes: MinCacheBytes, CORSOrigins: []string{origin}, EmbedOrigins: []string{origin}}
-		require.NoError(t, validateConfig(config))
-		require.Equal(t, []string{expected, expected}, append(config.CORSOrigins, config.EmbedOrigins...))
-	}
-	for _, origin := range []string{"https://site.example\u00a0", "https://site.example\uff1bsandbox"} {
-		require.ErrorContains(t, normalizeOrigins("--embed-origins", []string{origin}), "--embed-origins", origin)
 	}
 }
 
@@ -68,7 +52,7 @@ func TestOnlyListedOriginsPassPreflight(t *testing.T) {
 		{[]string{"https://*.site.example"}, "https://www.site.example"},
 		{[]string{"*"}, "*"},
 	} {
-		require.NoError(t, normalizeOrigins("--cors-origins", test.origins))
+		require.NoError(t, validateOrigins(test.origins))
 		request, response := httptest.NewRequest(http.MethodOptions, "/v1/sessions/s/demand", nil), httptest.NewRecorder()
 		request.Header.Set("Origin", "https://www.site.example")
 		request.Header.Set("Access-Control-Request-Method", http.MethodPut)

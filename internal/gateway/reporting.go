@@ -65,7 +65,7 @@ func reportAudience(
 ) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reportInterval) {
 		audience := schedulerpb.Audience{
-			ViewerCounts: table.CountOriginalViewers(), Figures: monitor.Recent.MergeFigures(),
+			ViewerCounts: table.CountOriginalViewers(), Waits: monitor.RemuxWaits.MergeWaits(),
 			DeferredCount: table.EstimateWaitingCount(), RemuxLimit: table.FindRemuxLimit(),
 		}
 		if group == nil {

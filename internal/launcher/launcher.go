@@ -45,8 +45,6 @@ type Config struct {
 	ShouldRestart bool
 	// ConnectToStore returns a client of the store nodes at addresses.
 	ConnectToStore func(addresses []string) (*admin.Client, error)
-	// RestoreStore, if set, fills the nodes of a new DataDirectory instead of admin.Client.CreateStore.
-	RestoreStore func(context.Context, *admin.Client) error
 	// Output receives messages for the operator.
 	Output io.Writer
 }
@@ -75,7 +73,6 @@ func Run(ctx context.Context, config Config) error {
 	defer lock.Close()
 	err = runCluster(ctx, config, 0)
 	if restart, needsRestart := errors.AsType[storeCountError](err); needsRestart {
-		config.RestoreStore = nil
 		return runCluster(ctx, config, int(restart))
 	}
 	return err
@@ -87,13 +84,7 @@ func runCluster(ctx context.Context, config Config, storeCount int) error {
 	if err != nil {
 		return err
 	}
-	if hasFiles := hasStoreFiles(config.DataDirectory); config.RestoreStore != nil && hasFiles && !storeLayout.IsCreating {
-		return fmt.Errorf("--from-backup needs a new --data-dir, but %s holds a store; to replace that, start without the flag "+
-			"and run `playhead store restore --replace`", config.DataDirectory)
-	} else if config.RestoreStore != nil {
-		// An earlier attempt may have recorded too few nodes for the backup.
-		storeLayout.IsCreating, storeLayout.StoreCount = true, max(storeLayout.StoreCount, config.NodeCounts[RoleStore])
-	} else if !storeLayout.IsCreating && !hasFiles {
+	if !storeLayout.IsCreating && !hasStoreFiles(config.DataDirectory) {
 		return newEmptyStoreError(config.DataDirectory)
 	}
 	l := &launcher{layout: storeLayout, requestedStoreCount: config.NodeCounts[RoleStore]}

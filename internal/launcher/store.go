@@ -59,12 +59,7 @@ func (l *launcher) waitForCluster(ctx context.Context, nodes []Node, storeAddres
 	progress.Do(func() {})
 	reportWait := func(cause error) { progress.Do(func() { l.printf("waiting: %v", cause) }) }
 	if l.layout.IsCreating {
-		if l.config.RestoreStore != nil {
-			err = l.config.RestoreStore(ctx, store)
-		} else {
-			err = store.CreateStore(ctx, reportWait)
-		}
-		if err != nil && !errors.Is(err, admin.ErrStoreExists) {
+		if err := store.CreateStore(ctx, reportWait); err != nil && !errors.Is(err, admin.ErrStoreExists) {
 			return err
 		}
 		l.layout.IsCreating = false

@@ -48,8 +48,6 @@ type Description struct {
 	Video     *Video
 	Audio     []*Audio
 	Subtitles []*Stream
-	// BitmapSubtitles holds the streams of segment.Manifest.BitmapSubtitles.
-	BitmapSubtitles []*Stream `json:",omitempty" output:"-"`
 	// Warnings become segment.Manifest.Warnings.
 	Warnings []string `json:"-"`
 

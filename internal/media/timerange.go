@@ -16,6 +16,4 @@ type TimeRange struct {
 	Start, End time.Duration
 	// SamplingTimes, if set, holds the only timestamps whose frames are shown, in ascending order.
 	SamplingTimes []time.Duration
-	// IsImage lets a keyframe that lies less than a frame before Start stand for the whole range.
-	IsImage bool
 }

@@ -28,7 +28,6 @@ func (s *server) ExplainSegment(_ context.Context, request *schedulerpb.Inspecti
 	return s.buildDocument(request, func(key segment.Key) any {
 		explanation := s.dispatcher.ExplainSegment(time.Since(s.startedAt), key)
 		explanation.Scheduler = s.node.Name
-		s.stages.explainSegment(key, &explanation)
 		return explanation
 	})
 }

@@ -78,7 +78,6 @@ type server struct {
 	// lifetime ends after the drain.
 	lifetime context.Context
 	inputs   chan func(now time.Duration)
-	stages   stageRecords
 
 	mutex      sync.Mutex
 	dispatcher *dispatch.Dispatcher

@@ -71,7 +71,6 @@ func (s *server) StreamClaims(reports schedulerpb.ClaimService_StreamClaimsServe
 				sender.isDraining = message.GetNode().GetIsDraining()
 			})
 		}
-		s.stages.addReport(name, message, report)
 		s.enqueueInput(func(now time.Duration) {
 			if !outbox.IsClosed() {
 				if report.Registration != nil && sender.address == "" {

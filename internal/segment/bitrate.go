@@ -13,9 +13,6 @@ const (
 	maxPixelShare = 0.6
 )
 
-// Bitrate holds the highest and the mean bits per second of the segments of a track.
-type Bitrate struct{ Peak, Average int }
-
 // ComputeWorthwhileBitrate returns the highest bit rate at which a rendition is listed beside the original t.
 func (t *TrackInfo) ComputeWorthwhileBitrate() int {
 	return int(maxRenditionShare * float64(t.BitsPerSecond))

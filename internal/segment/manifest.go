@@ -16,9 +16,6 @@ type Manifest struct {
 	Duration time.Duration `json:"duration_ns"`
 	// Tracks lists the encoded tracks: video renditions, lowest first, then audio, then subtitles.
 	Tracks []TrackInfo `json:"tracks"`
-	// BitmapSubtitles describes the subtitles that can be burned into each rendition. Their Track is zero.
-	// A version can gain them, because they change no other track.
-	BitmapSubtitles []TrackInfo `json:"bitmap_subtitles,omitempty" output:"-"`
 	// SourceCosts has one element for each segment, or none if the source's keyframes are unknown.
 	SourceCosts SourceCosts `json:"source_costs,omitempty" output:"-"`
 	CostFactors CostFactors `json:"cost_factors,omitzero" output:"-"`
@@ -27,9 +24,6 @@ type Manifest struct {
 	// Warnings name the parts of the source that have no track, each with its cause. They hold untrusted text.
 	Warnings []string `json:"warnings,omitempty" output:"-"`
 	Original Original `json:"original,omitzero"`
-	// PreviewTimes is the result of ListPreviewTimes, if the keyframes are known and there is no original to supply them.
-	PreviewTimes StartTimes `json:"preview_intervals_us,omitempty" output:"-"`
-	Chapters     []Chapter  `json:"chapters,omitempty" output:"-"`
 	// Origin is set by the worker, not by the encoder.
 	Origin Origin `json:"origin,omitzero" output:"-"`
 	// Index is the manifest's index in TrackManifest. It is set by the worker.
@@ -73,8 +67,6 @@ type TrackInfo struct {
 	// PeakBitsPerSecond and IsMono are set only for tracks that hold the source's packets.
 	PeakBitsPerSecond int  `json:"peak_bits_per_second,omitempty"`
 	IsMono            bool `json:"is_mono,omitempty"`
-	// Measured is set by a gateway, for an encoded track whose segments are all stored.
-	Measured Bitrate `json:"-"`
 	// SurroundChannelCount is set for copied audio with more than two channels.
 	SurroundChannelCount int `json:"surround_channel_count,omitempty"`
 	// Starts is nil for a track on the grid.
@@ -127,9 +119,6 @@ func (m *Manifest) SegmentCount() uint32 { return CountSegments(m.Duration) }
 // HasSegments reports whether the title has track, with the segments in indexes.
 func (m *Manifest) HasSegments(track Track, indexes Range) bool {
 	info := m.FindTrack(track)
-	if track.Kind() == KindImage {
-		return info != nil && indexes.Len() == 1 && GetImageTime(indexes.Start) < m.Duration
-	}
 	return info != nil && indexes.End <= m.GetTimeline(info).CountSegments()
 }
 
@@ -138,8 +127,6 @@ func (m *Manifest) FindTrack(track Track) *TrackInfo {
 	tracks := m.Tracks
 	if track.IsCopied() {
 		tracks = m.Original.Tracks
-	} else if track.Kind() == KindImage {
-		tracks = m.ListImageTracks()
 	}
 	for offset := range tracks {
 		if info := &tracks[offset]; info.Track == track {
@@ -148,10 +135,6 @@ func (m *Manifest) FindTrack(track Track) *TrackInfo {
 			aligned := *info
 			aligned.Track, aligned.Starts = track, m.FindTrack(TrackOriginal).Starts
 			return &aligned
-		} else if info.Track == track.ToUnburned() && track.GetBitmapIndex() < len(m.BitmapSubtitles) {
-			burned := *info
-			burned.Track = track
-			return &burned
 		}
 	}
 	return nil

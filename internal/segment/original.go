@@ -34,14 +34,10 @@ func (t *TrackInfo) NeedsFallback() bool {
 	return slices.Contains([]string{"hvc1", "vp09", "av01", "opus"}, name) || t.SurroundChannelCount > 0
 }
 
-// OmitAddedTracks returns m without the copied tracks and the renditions that stored, an earlier manifest of its version, lacks.
+// OmitAddedCopies returns m without the copied tracks that stored, an earlier manifest of its version, lacks.
 // A version can gain those, because they change no other track.
-func (m *Manifest) OmitAddedTracks(stored *Manifest) *Manifest {
+func (m *Manifest) OmitAddedCopies(stored *Manifest) *Manifest {
 	m = new(*m)
-	m.Tracks = slices.DeleteFunc(slices.Clone(m.Tracks),
-		func(info TrackInfo) bool {
-			return info.Track.Kind() == KindVideo && stored.FindTrack(info.Track) == nil
-		})
 	m.Original.Tracks = slices.DeleteFunc(slices.Clone(m.Original.Tracks),
 		func(info TrackInfo) bool { return stored.FindTrack(info.Track) == nil })
 	if len(m.Original.Tracks) == 0 {

@@ -16,7 +16,6 @@ const (
 	KindVideo
 	KindAudio
 	KindSubtitles
-	KindImage
 )
 
 // Track identifies one sequence of objects within a title version. The high
@@ -62,9 +61,6 @@ var Renditions = [...]Rendition{
 	{Track720p, "720p", 1280, 720, 3_000_000},
 	{Track1080p, "1080p", 1920, 1080, 5_000_000},
 }
-
-// SizeTolerance lets a slightly cropped source, such as 1916x1076, fill a step of Renditions.
-const SizeTolerance = 1.02
 
 // RateBufferDuration is the size of the video encoder's rate control buffer. A
 // segment of duration d has at most BitsPerSecond * (d + RateBufferDuration) bits.
@@ -128,12 +124,8 @@ func (t Track) String() string {
 		return originalName + "-" + (t &^ copiedFlag).String()
 	case t.IsAligned():
 		return t.ToEncoded().String() + alignedSuffix
-	case t.IsBurned():
-		return t.ToUnburned().String() + "-" + FormatBitmapName(t.GetBitmapIndex())
 	case t.Kind() == KindVideo && t.Ordinal() < len(Renditions):
 		return Renditions[t.Ordinal()].Name
-	case t.Kind() == KindImage && t.Ordinal() < len(ImageHeights):
-		return "image-" + strconv.Itoa(ImageHeights[t.Ordinal()]) + "p"
 	case int(t.Kind()) < len(kindNames):
 		return kindNames[t.Kind()] + "-" + strconv.Itoa(t.Ordinal())
 	default:
@@ -141,7 +133,7 @@ func (t Track) String() string {
 	}
 }
 
-// ParseTrack reverses Track.String for video, audio, subtitle and image tracks.
+// ParseTrack reverses Track.String for video, audio and subtitle tracks.
 func ParseTrack(name string) (Track, error) {
 	if name == originalName {
 		return TrackOriginal, nil
@@ -151,9 +143,6 @@ func ParseTrack(name string) (Track, error) {
 			return rendition.Track, nil
 		} else if hasPrefix && suffix == alignedSuffix {
 			return rendition.Track.ToAligned(), nil
-		} else if index, _ := strconv.Atoi(name[strings.LastIndexByte(name, '-')+1:]); hasPrefix &&
-			index < MaxBitmapTrackCount && suffix == "-"+FormatBitmapName(index) {
-			return rendition.Track.ToBurned(index), nil
 		}
 	}
 	if ordinal, err := strconv.ParseUint(name[strings.LastIndexByte(name, '-')+1:], 10, 8); err == nil {
@@ -164,11 +153,5 @@ func ParseTrack(name string) (Track, error) {
 			}
 		}
 	}
-	for ordinal := range Track(len(ImageHeights)) {
-		if track := TrackStoryboard + ordinal; track.String() == name {
-			return track, nil
-		}
-	}
-	return 0, fmt.Errorf(
-		"track %.40q is not 360p, 720p, 1080p, Np-bitmap-N, original, audio-N, original-audio-N, subtitles-N or image-Np", name)
+	return 0, fmt.Errorf("track %.40q is not 360p, 720p, 1080p, original, audio-N, original-audio-N or subtitles-N", name)
 }

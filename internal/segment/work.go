@@ -94,7 +94,7 @@ func (m WorkModel) ComputeSegmentWork(track Track, index uint32) float64 {
 		// Sizes also follow the rate control of the source, so they vary more within a title than the work does.
 		cost.Bytes = (cost.Bytes + m.MeanBytes) / 2
 	}
-	outputWork := m.Factors.computeOutputWork(min(track.ToUnburned().Ordinal(), len(Renditions)-1))
+	outputWork := m.Factors.computeOutputWork(min(track.Ordinal(), len(Renditions)-1))
 	return decodeWork*float64(cmp.Or(m.Factors.Decode, 1))*ComputeSizeFactor(cost.Bytes) +
 		outputWork*float64(cmp.Or(m.Factors.Output, 1))*ComputeSizeFactor(min(cost.Bytes, maxOutputBytes))
 }

@@ -45,7 +45,6 @@ type titleCost struct {
 	probe, segments usage
 	// encodedAudio is set for an original whose audio cannot be copied.
 	encodedAudio usage
-	duration     time.Duration
 }
 
 type probedTitle struct {
@@ -174,7 +173,7 @@ func buildSegments(ctx context.Context, tool *ffmpeg.Encoder, job encoder.Job, e
 
 func (t *probedTitle) measureRemux(ctx context.Context) (cost titleCost, err error) {
 	manifest, audio := t.probe.Manifest, segment.NewTrack(segment.KindAudio, 0)
-	cost.probe, cost.duration = t.probeUsage, manifest.Duration
+	cost.probe = t.probeUsage
 	cost.segments, err = t.measureSegments(ctx, seekInterval, segment.TrackOriginal, audio.ToCopied())
 	if err == nil && manifest.FindTrack(audio) != nil && manifest.PreferCopy(audio) == audio {
 		cost.encodedAudio, err = t.measureSegments(ctx, seekInterval, audio)
@@ -188,7 +187,7 @@ func (t *probedTitle) measureEncode(ctx context.Context) (titleCost, error) {
 		rendition--
 	}
 	used, err := t.measureTracks(ctx, rendition, segment.NewTrack(segment.KindAudio, 0))
-	return titleCost{probe: t.probeUsage, segments: used, duration: t.probe.Manifest.Duration}, err
+	return titleCost{probe: t.probeUsage, segments: used}, err
 }
 
 // measureTracks takes the reads from a whole play, because a chunk can outlast the measured encode.

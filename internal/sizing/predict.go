@@ -1,13 +1,11 @@
 package sizing
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/store/model"
 )
 
 // The behaviour of viewers is that of the workload scatter. journal/sizing.md has the runs behind the overheads.
@@ -39,8 +37,6 @@ type Scenario struct {
 	// HitRatio is the share of the played segments that are ready in the store.
 	HitRatio       float64 `json:"hit_ratio"`
 	StoreNodeCount int     `json:"store_node_count"`
-	// TitleCount is the size of the archive, which bounds what a year stores.
-	TitleCount int `json:"title_count"`
 }
 
 // Prediction holds the resources that a Scenario needs in one storage mode.
@@ -53,59 +49,42 @@ type Prediction struct {
 	SourceRequestsPerSecond float64 `json:"source_requests_per_s"`
 	// DiskBytesPerDay is the sum over all store nodes.
 	DiskBytesPerDay float64 `json:"disk_bytes_per_day"`
-	Year            Year    `json:"year"`
 }
 
 // PredictResources returns the needs of scenario. Every sampled title is equally popular.
 func (s *Sample) PredictResources(scenario Scenario, storesOnlyDigests bool) (result Prediction) {
-	// Each measured title stands for titleCount of the archive.
-	var titleCount float64
-	var segments, metadata storedObjects
 	// addUsage adds the work for mediaRate seconds of media in each second, and returns its cores.
-	// That of one title is complete after titleSeconds of media.
-	addUsage := func(used usage, mediaRate float64, stored *storedObjects, titleSeconds float64) float64 {
+	addUsage := func(used usage, mediaRate float64) float64 {
 		frequency := mediaRate / used.mediaSeconds
 		result.SourceBytesPerSecond += frequency * used.sourceBytes
 		result.SourceRequestsPerSecond += frequency * used.sourceRequestCount
 		for _, size := range used.objectSizes {
 			result.DiskBytesPerDay += frequency * secondsPerDay * computeDiskBytes(size, scenario.StoreNodeCount)
-			stored.addObjects(size, frequency, titleCount*titleSeconds/used.mediaSeconds, scenario.StoreNodeCount)
 		}
 		return frequency * used.cpuSeconds
 	}
-	addProbe := func(cost titleCost, viewers float64) float64 {
-		return addUsage(cost.probe, viewers, &metadata, cost.probe.mediaSeconds)
-	}
-	addSegments := func(cost titleCost, used usage, mediaRate float64) float64 {
-		return addUsage(used, mediaRate, &segments, cost.duration.Seconds())
-	}
 	missRatio := 1 - scenario.HitRatio
-	titlesPerSample := float64(scenario.TitleCount) / float64(max(s.PlayableCount+s.FailedCount, 1))
 	for _, cost := range s.encodeCosts {
-		// Viewers of encodes watch the titles without an original, if there are any.
-		titleCount = titlesPerSample * float64(cmp.Or(s.PlayableCount-s.OriginalCount, s.PlayableCount)) / float64(len(s.encodeCosts))
 		coldViewers := float64(scenario.ViewerCount) * (1 - scenario.OriginalShare) * missRatio / float64(len(s.encodeCosts))
 		cost.segments.cpuSeconds *= encodeOverheadFactor
 		cost.segments.sourceBytes *= repeatedReadFactor
 		cost.segments.sourceRequestCount *= repeatedReadFactor
-		result.EncodeCores += addProbe(cost, coldViewers) + addSegments(cost, cost.segments, coldViewers/playedEncodeRatio)
+		result.EncodeCores += addUsage(cost.probe, coldViewers) + addUsage(cost.segments, coldViewers/playedEncodeRatio)
 	}
-	titleCount = titlesPerSample
 	for _, cost := range s.originalCosts {
 		viewers := float64(scenario.ViewerCount) * scenario.OriginalShare / float64(len(s.originalCosts))
 		remuxViewers := viewers * missRatio
 		if storesOnlyDigests { // A ready segment is then remuxed again.
 			recordSizes := slices.Repeat([]int{len(segment.EncodeDigestRecord(segment.Digest{}))}, len(cost.segments.objectSizes))
-			addSegments(cost, usage{mediaSeconds: cost.segments.mediaSeconds, objectSizes: recordSizes}, viewers*missRatio)
+			addUsage(usage{mediaSeconds: cost.segments.mediaSeconds, objectSizes: recordSizes}, viewers*missRatio)
 			remuxViewers, cost.segments.objectSizes = viewers, nil
 		}
-		result.OriginalCores += addProbe(cost, viewers*missRatio) + addSegments(cost, cost.segments, remuxViewers) +
+		result.OriginalCores += addUsage(cost.probe, viewers*missRatio) + addUsage(cost.segments, remuxViewers) +
 			remuxViewers*deliveryCores
 		if cost.encodedAudio.mediaSeconds > 0 {
-			result.EncodeCores += addSegments(cost, cost.encodedAudio, viewers*missRatio/playedEncodeRatio)
+			result.EncodeCores += addUsage(cost.encodedAudio, viewers*missRatio/playedEncodeRatio)
 		}
 	}
-	result.Year = predictYear(segments, metadata, scenario)
 	result.WorkerCores = max(int(math.Ceil((result.EncodeCores+result.OriginalCores)/maxLoad)), 1)
 	return result
 }
@@ -114,9 +93,7 @@ func (s *Sample) PredictResources(scenario Scenario, storesOnlyDigests bool) (re
 func computeDiskBytes(size, nodeCount int) float64 {
 	faultTolerance := (nodeCount - 1) / 2
 	redundancy := float64(nodeCount) / float64(nodeCount-faultTolerance)
-	if size <= model.MaxValueBytes {
-		redundancy = float64(nodeCount)
-	} else if size <= maxCopiedObjectBytes {
+	if size <= maxCopiedObjectBytes {
 		redundancy = float64(faultTolerance + 1)
 	}
 	return float64(size)*redundancy + float64(indexEntryBytes*nodeCount)

@@ -1,7 +1,6 @@
 package sizing
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -40,26 +39,6 @@ func TestEncodesAreStoredInBothModes(t *testing.T) {
 	require.InEpsilon(t, 75*encodeOverheadFactor+25, prediction.EncodeCores, 1e-9)
 	require.InEpsilon(t, 50e6/playedEncodeRatio*1.8*86400, prediction.DiskBytesPerDay, 1e-3)
 	require.Equal(t, prediction, sample.PredictResources(scenario, false))
-}
-
-// This is the example of docs/deployment.md.
-func TestAYearStoresAtMostTheArchive(t *testing.T) {
-	cost := titleCost{
-		probe:    usage{mediaSeconds: 120, objectSizes: []int{20_000}},
-		segments: usage{mediaSeconds: 2, objectSizes: []int{750_000}}, duration: time.Hour,
-	}
-	sample := Sample{PlayableCount: 100, OriginalCount: 99, originalCosts: slices.Repeat([]titleCost{cost}, 99)}
-	sample.encodeCosts = []titleCost{cost}
-	scenario := Scenario{ViewerCount: 50_000, OriginalShare: 0.99, StoreNodeCount: 5, TitleCount: 3e6}
-	const segmentCount = 3e6 * 1800
-	stored, digestOnly := sample.PredictResources(scenario, false).Year, sample.PredictResources(scenario, true).Year
-	require.InEpsilon(t, segmentCount*750e3, stored.BucketBytes, 0.01)
-	require.InEpsilon(t, 10e6*750e3/3/0.65, stored.NodeDiskBytes, 0.03)
-	require.InEpsilon(t, 0.01*segmentCount*750e3, digestOnly.BucketBytes, 0.02)
-	require.InEpsilon(t, 250/playedEncodeRatio*750e3*(1+2.0/3), digestOnly.DegradedLinkBytesPerSecond, 0.03)
-
-	scenario.ViewerCount, scenario.OriginalShare = 1, 1
-	require.InEpsilon(t, secondsPerYear/2*750e3, sample.PredictResources(scenario, false).Year.BucketBytes, 0.01)
 }
 
 func TestPreparationScalesTheMeasuredTitlesToTheArchive(t *testing.T) {

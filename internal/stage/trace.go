@@ -2,7 +2,6 @@ package stage
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -17,9 +16,6 @@ type Trace struct {
 	// enteredAt is relative to startedAt, because a reading of the monotonic clock alone costs half as much.
 	startedAt time.Time
 	enteredAt time.Duration
-	// workers lists those that were asked for a remux, and fetches those that the operation has waited for.
-	workers []string
-	fetches []*Trace
 }
 
 // WithTrace returns a context for which GetTrace returns trace.
@@ -69,15 +65,6 @@ func (t *Trace) enterLocked(next Stage) (previous Stage) {
 	return previous
 }
 
-// AddWorker notes that the operation has called worker.
-func (t *Trace) AddWorker(worker string) {
-	t.update(func() {
-		if !slices.Contains(t.workers, worker) {
-			t.workers = append(t.workers, worker)
-		}
-	})
-}
-
 // AddRemux ends RemuxDispatch with a call that took roundTrip, and whose worker has reported workerTimes.
 // That stage keeps the time outside this call. The response to a concurrent hedge has no effect.
 func (t *Trace) AddRemux(workerTimes Times, roundTrip time.Duration) {
@@ -91,11 +78,6 @@ func (t *Trace) AddRemux(workerTimes Times, roundTrip time.Duration) {
 	})
 }
 
-// AddFetch notes that the operation waits for fetch, which may have started earlier.
-func (t *Trace) AddFetch(fetch *Trace) {
-	t.update(func() { t.fetches = append(t.fetches, fetch) })
-}
-
 // GetTimes returns the stages of the operation itself, with the current one up to now.
 func (t *Trace) GetTimes() (times Times) {
 	t.update(func() {
@@ -105,18 +87,4 @@ func (t *Trace) GetTimes() (times Times) {
 		times = t.times
 	})
 	return times
-}
-
-// MergeFetches is GetTimes with the stages and workers of the operation's fetches.
-func (t *Trace) MergeFetches() (times Times, workers []string) {
-	times = t.GetTimes()
-	t.update(func() {
-		workers = slices.Clone(t.workers)
-		for _, fetch := range t.fetches {
-			fetchTimes, fetchWorkers := fetch.MergeFetches()
-			times.MergeMaxima(fetchTimes)
-			workers = append(workers, fetchWorkers...)
-		}
-	})
-	return times, workers
 }

@@ -158,14 +158,7 @@ func startNodes(nodes ...*testNode) {
 			n.environment.Transport.DialContext = n.dialContext
 		}
 		listener := n.port.newListener()
-		openListener := func() (net.Listener, error) {
-			if listener.closed.Err() != nil {
-				listener.cancel()
-				listener = n.port.newListener()
-			}
-			return listener, nil
-		}
-		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, openListener)) })
+		n.running.Go(func() { assert.NoError(n.cluster.t, store.Serve(ctx, n.environment, n.config, listener)) })
 	}
 }
 

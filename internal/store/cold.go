@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,18 +65,6 @@ func (s *server) ListColdVersions(selector *storepb.TitleSelector, stream storep
 	return sendVersions(s.coldTier.ScanVersions(stream.Context(), func(id string) bool {
 		return hasAnyPrefix(id, selector.TitleIdPrefixes)
 	}))
-}
-
-// ListIncompleteTitles implements storepb.AdminServiceServer.
-func (s *server) ListIncompleteTitles(_ *storepb.Empty, stream storepb.AdminService_ListIncompleteTitlesServer) error {
-	if err := s.requireQuorum(stream.Context()); err != nil {
-		return err
-	}
-	titles, err := s.coldTier.FindIncompleteTitles(stream.Context())
-	for _, title := range titles {
-		err = cmp.Or(err, stream.Send(&storepb.TitleUsage{Title: title.AppendTo(nil), TitleId: title.ID}))
-	}
-	return markUnavailable(err)
 }
 
 // DeleteColdVersions implements storepb.AdminServiceServer.

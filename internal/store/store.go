@@ -21,7 +21,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/maypok86/otter/v2"
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -157,9 +156,6 @@ type server struct {
 	// erasureGate is a mutex for erasedLog, the position through which this process has erased the Raft log.
 	erasureGate *semaphore.Weighted
 	erasedLog   model.Position
-	// restoreGate is a mutex for RestoreNode, which alone calls stopConsensus and restart.
-	restoreGate            *semaphore.Weighted
-	stopConsensus, restart func()
 }
 
 // Run runs a store node until ctx is done, and then drains it.
@@ -167,40 +163,20 @@ func Run(ctx context.Context, environment *node.Node, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	config.ownsProcess = true
-	return Serve(ctx, environment, config, func() (net.Listener, error) {
-		return environment.Listen(ctx, cmp.Or(config.Listen, config.Peers[config.ID]))
-	})
-}
-
-// Serve is Run on the listeners of openListener, which it closes. A restore restarts the node within this call.
-func Serve(ctx context.Context, environment *node.Node, config Config, openListener func() (net.Listener, error)) error {
-	for {
-		if err := installRestoredData(config.DataDirectory); err != nil {
-			return fmt.Errorf("complete the restore of %s: %w", config.DataDirectory, err)
-		}
-		listener, err := openListener()
-		if err != nil {
-			return fmt.Errorf("--listen: %w", err)
-		}
-		runContext, restart := context.WithCancel(ctx)
-		registry := prometheus.NewRegistry()
-		err = serveOnce(runContext, environment, config, listener, registry, restart)
-		isRestart := runContext.Err() != nil && ctx.Err() == nil
-		if restart(); err != nil || !isRestart {
-			return err
-		}
-		environment.Metrics.Unregister(registry)
+	listener, err := environment.Listen(ctx, cmp.Or(config.Listen, config.Peers[config.ID]))
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
 	}
+	config.ownsProcess = true
+	return Serve(ctx, environment, config, listener)
 }
 
-func serveOnce(
-	ctx context.Context, environment *node.Node, config Config, listener net.Listener, registry *prometheus.Registry, restart func(),
-) (err error) {
+// Serve is Run on an open listener, which it closes.
+func Serve(ctx context.Context, environment *node.Node, config Config, listener net.Listener) (err error) {
 	defer listener.Close()
 	s := &server{
-		config: config, name: environment.Name, logger: environment.Logger, processID: rand.Uint64(), restart: restart,
-		requestGate: semaphore.NewWeighted(math.MaxInt64), erasureGate: semaphore.NewWeighted(1), restoreGate: semaphore.NewWeighted(1),
+		config: config, name: environment.Name, logger: environment.Logger, processID: rand.Uint64(),
+		requestGate: semaphore.NewWeighted(math.MaxInt64), erasureGate: semaphore.NewWeighted(1),
 		relayBytes: semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
 	s.retiredTitles = otter.Must(&otter.Options[segment.TitleVersion, struct{}]{MaximumSize: maxCachedRetiredTitles})
@@ -209,13 +185,13 @@ func serveOnce(
 	s.consensus, err = consensus.Open(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
 		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport, IsRestored: config.IsRestored,
-		Logger: s.logger, Metrics: registry, OnChanges: s.observeChanges, OnReceive: s.exchange.RecordConsensusBytes,
+		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges, OnReceive: s.exchange.RecordConsensusBytes,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.consensus.Close()) }()
-	if err := errors.Join(s.removeStagedData(), database.SyncAncestors(config.DataDirectory)); err != nil {
+	if err := database.SyncAncestors(config.DataDirectory); err != nil {
 		return err
 	}
 	s.index = s.consensus.GetIndex()
@@ -247,7 +223,7 @@ func serveOnce(
 		ID: config.ID, Consensus: s.consensus, Log: s.shards, Writer: &s.writer, Exchange: s.exchange,
 		SuspectFilesPath: filepath.Join(config.DataDirectory, suspectFilesName),
 		AuditRecordPath:  filepath.Join(config.DataDirectory, auditRecordName), MaxCopyBytes: config.MaxCopyBytes,
-		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: registry,
+		BytesPerSecond: config.RepairBytesPerSecond, Logger: s.logger, Metrics: environment.Metrics,
 	})
 	s.coldTier, err = cold.New(cold.Config{
 		Location: config.ColdTier, ID: config.ID, Consensus: s.consensus, Pool: s.writer.Pool, Exchange: s.exchange,
@@ -255,14 +231,13 @@ func serveOnce(
 		DamagedPacksPath:    filepath.Join(config.DataDirectory, damagedPacksName),
 		RecordWatchedTitles: s.hub.RecordAllTitles, MarkWatched: s.hub.MarkWatched, LoadRetentionPolicy: s.loadRetentionPolicy,
 		MaxUnwatchedAge: config.ColdAge, MaxEntryCount: config.MaxUnpackedCount,
-		Logger: s.logger, Metrics: registry,
+		Logger: s.logger, Metrics: environment.Metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.refreshState()
-	s.metrics = newMetrics(registry, s.GetState, s.exchange)
-	environment.Metrics.MustRegister(registry)
+	s.metrics = newMetrics(environment.Metrics, s.GetState, s.exchange)
 	environment.SetReadinessCheck(s.checkReadiness)
 	return s.run(ctx, environment.Transport, listener)
 }
@@ -281,17 +256,10 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	s.consensus.Register(grpcServer)
 
 	group, ctx := errgroup.WithContext(ctx)
-	consensusContext, stopConsensus := context.WithCancel(s.requestContext)
-	defer stopConsensus()
-	hasStopped := make(chan struct{})
-	s.stopConsensus = func() { stopConsensus(); <-hasStopped }
 	group.Go(func() error { return rpc.Serve(grpcContext, grpcServer, listener) })
 	group.Go(func() error {
 		defer stopGRPC()
-		err := s.consensus.Run(consensusContext)
-		if close(hasStopped); err == nil {
-			<-s.requestContext.Done() // After stopConsensus, the call of RestoreNode continues.
-		}
+		err := s.consensus.Run(s.requestContext)
 		if errors.Is(err, replica.ErrSuperseded) {
 			// The process keeps running without its gRPC server, so that nobody mistakes it for the member.
 			s.logger.Error("store node is inactive; stop this process", "error", err)

@@ -37,7 +37,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	timer := startStageTimer(started, stage.Open)
 	control := &job{cancel: cancel, timer: timer}
 	w.jobs[started.ID] = control
-	if kind := started.Track.Kind(); kind != segment.KindMetadata && kind != segment.KindImage && started.Part.Start == 0 {
+	if started.Track.Kind() != segment.KindMetadata && started.Part.Start == 0 {
 		w.encodesStarted[started.Tier].Inc()
 	}
 	if !started.Part.IsWhole() {

@@ -43,7 +43,6 @@ func (w *worker) runStream(scheduler int, connection *grpc.ClientConn) error {
 	defer w.peers.removeScheduler(scheduler)
 	send := func(report claim.Report) error {
 		message := schedulerpb.EncodeReport(report)
-		w.attachStages(report, message)
 		if isDraining := w.isDraining.Load(); isDraining || report.Registration != nil {
 			message.Node = &schedulerpb.NodeState{Version: buildinfo.GetVersion(), IsDraining: isDraining}
 		}

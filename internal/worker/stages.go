@@ -4,21 +4,11 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/stage"
 )
-
-// maxUnreportedCount bounds worker.unreportedStages, which keeps those whose scheduler has disconnected.
-const maxUnreportedCount = 1024
-
-// claimedSegment identifies the outcomes of one segment of a claim.
-type claimedSegment struct {
-	id    claim.ID
-	index uint32
-}
 
 // stageTimer measures the stages of one segment or part of a claim. The worker's mutex guards it.
 type stageTimer struct {
@@ -77,12 +67,6 @@ func (w *worker) reportStagesLocked(timer *stageTimer, index uint32) {
 	if timer == nil || !timer.advancePhase(stage.None) {
 		return
 	}
-	if len(w.unreportedStages) >= maxUnreportedCount {
-		clear(w.unreportedStages)
-	}
-	if timer.Tier != demand.Background {
-		w.unreportedStages[claimedSegment{timer.ID, index}] = timer.durations
-	}
 	if index != timer.Segments.Start {
 		return
 	} else if timer.Tier == demand.Must && !timer.Track.IsScan() && timer.Track != segment.TrackIndexRecord {
@@ -93,18 +77,5 @@ func (w *worker) reportStagesLocked(timer *stageTimer, index uint32) {
 			"title", timer.Title.ID, "track", timer.Track.String(), "index", index, "segment_count", timer.Segments.Len(),
 			"part", []int{int(timer.Part.Start), int(timer.Part.End)}, "next_part_count", len(timer.NextParts),
 			"age_ms", timer.Age.Milliseconds(), "estimate_ms", timer.Cost.Milliseconds(), "stages_ms", timer.durations.MapMilliseconds())
-	}
-}
-
-// attachStages adds the times of the ended timers to the outcomes in message, which encodes report.
-func (w *worker) attachStages(report claim.Report, message *schedulerpb.Report) {
-	for offset, outcome := range report.Outcomes {
-		w.update(func(time.Duration) {
-			id := claimedSegment{outcome.ID, outcome.Key.Index}
-			if times, isFound := w.unreportedStages[id]; isFound {
-				message.Outcomes[offset].StagesUs = times.EncodeMicroseconds()
-				delete(w.unreportedStages, id)
-			}
-		})
 	}
 }

@@ -80,8 +80,6 @@ type worker struct {
 	encodesStarted             [demand.TierCount]prometheus.Counter
 	partsStarted, joinsStarted prometheus.Counter
 	stageSeconds               *stage.Histogram
-	// unreportedStages holds the times of each ended stageTimer until its outcome is sent.
-	unreportedStages map[claimedSegment]stage.Times
 	// lifetime ends after the drain. It bounds everything in goroutines.
 	lifetime   context.Context
 	goroutines sync.WaitGroup
@@ -143,7 +141,7 @@ func newWorker(lifetime context.Context, self *node.Node, config Config) *worker
 		outboxes: make([]*stream.Outbox[claim.Report], len(config.Schedulers)), jobs: map[claim.ID]*job{},
 		remuxFaults: make([]string, len(config.Schedulers)),
 		parts:       parts.NewExchange(config.Peers, config.FindNextHop),
-		stalls:      config.Stalls, unreportedStages: map[claimedSegment]stage.Times{},
+		stalls:      config.Stalls,
 		scanResults: map[*claim.ScanDemand]chan<- claim.ScanResult{}, unclaimedScans: map[segment.TitleVersion]bool{},
 		peers: peerList{onChange: config.OnPeers, byScheduler: map[int]*schedulerPeers{}},
 	}

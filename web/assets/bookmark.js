@@ -18,33 +18,18 @@ function readStoredQueries() {
   return JSON.parse(readStoredValue("localStorage", STORAGE_KEY) ?? "[]");
 }
 
-/** Returns the ID of a title, which text can give as its path. @param {string} text */
-export function parseTitleId(text) {
-  if (/^([\w.-]|~[0-9A-F]{2})*$/.test(text)) return text;
-  const formatBytes = (/** @type {string} */ characters) =>
-    Array.from(new TextEncoder().encode(characters), (byte) => `~${byte.toString(16).toUpperCase().padStart(2, "0")}`).join("");
-  return text.replace(/^\/+/, "").replace(/[^\w.-]+/g, formatBytes);
-}
-
-export const getPageTitleId = () => parseTitleId(new URLSearchParams(location.search).get("title") ?? "") || null;
-
 /**
- * Returns what the URL states, completed from storedQuery. `t` can be a range, as in Media Fragments.
- * @param {string} [storedQuery]
+ * Returns what the URL states, completed from the last playback of the title in this browser.
+ * @param {string} titleId
  */
-export function parseBookmark(storedQuery) {
-  const queries = [storedQuery, location.search, location.hash.slice(1)];
+export function loadBookmark(titleId) {
+  const queries = [new Map(readStoredQueries()).get(titleId), location.search, location.hash.slice(1)];
   const parameters = new Map(queries.flatMap((query) => [...new URLSearchParams(query)]));
-  const [start = "", end = ""] = parameters.get("t")?.replace(/^npt:/, "").split(",") ?? [];
   /** @type {Bookmark} */
-  const bookmark = { position: parseTime(parameters.get("start") ?? start),
-    endPosition: parseTime(parameters.get("end") ?? end) };
+  const bookmark = { position: parseTime(parameters.get("t") ?? "") };
   for (const [kind, name] of PARAMETER_BY_KIND) bookmark[kind] = parameters.get(name);
   return bookmark;
 }
-
-/** Returns what the URL states, completed from the last playback of the title in this browser. @param {string} titleId */
-export const loadBookmark = (titleId) => parseBookmark(new Map(readStoredQueries()).get(titleId));
 
 /**
  * Returns a link without a token.

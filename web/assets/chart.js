@@ -1,5 +1,4 @@
-const CHARACTER_WIDTH = 7;
-const MARGIN = { left: 12, right: 6, top: 10, bottom: 22 };
+const MARGIN = { left: 42, right: 6, top: 10, bottom: 22 };
 const GRID_INTERVAL_COUNT = 4;
 const MIN_SPAN_MS = 30_000;
 
@@ -15,7 +14,7 @@ const MIN_SPAN_MS = 30_000;
  * @param {(value: number) => string} options.formatValue
  */
 export function drawChart(svg, samples, { series, threshold, gridStep, formatValue }) {
-  const { top } = MARGIN;
+  const { left, top } = MARGIN;
   const right = svg.clientWidth - MARGIN.right;
   const bottom = svg.clientHeight - MARGIN.bottom;
   const endMs = samples[samples.length - 1].timeMs;
@@ -23,7 +22,6 @@ export function drawChart(svg, samples, { series, threshold, gridStep, formatVal
   const values = Object.values(series).flatMap((getValue) => samples.map((sample) => getValue(sample) ?? 0));
   const maxValue = Math.max(threshold, ...values);
   const interval = Math.ceil(maxValue / GRID_INTERVAL_COUNT / gridStep) * gridStep;
-  const left = MARGIN.left + CHARACTER_WIDTH * Math.max(formatValue(GRID_INTERVAL_COUNT * interval).length, 5);
   const computeX = (/** @type {Sample} */ { timeMs }) => right - ((endMs - timeMs) / spanMs) * (right - left);
   const computeY = (/** @type {number} */ value) => bottom - (value / interval / GRID_INTERVAL_COUNT) * (bottom - top);
 

@@ -1,5 +1,5 @@
 // The entry point of the cluster page.
-/** @import {Distribution, Health, Status, StoreMember, Tier} from "./types.js" */
+/** @import {Health, Status, StoreMember, Tier} from "./types.js" */
 import { drawChart } from "./chart.js";
 import { createElement, createTitleLink, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatPercent, formatSeconds } from "./format.js";
@@ -7,8 +7,6 @@ import { pollDocument, showError } from "./page.js";
 import { patchChildren } from "./patch.js";
 
 const POLL_INTERVAL_MS = 1000;
-// A gateway waits up to 2 s for a silent node.
-const STALE_TIMEOUT_MS = POLL_INTERVAL_MS + 2500;
 const HISTORY_MS = 180_000;
 const MUST_DEADLINE_SECONDS = 3;
 const LOAD_LIMIT = 0.9;
@@ -29,26 +27,17 @@ const BADGE_BY_HEALTH = {
 let samples = [];
 /** @type {Date | undefined} */
 let updatedAt;
-/** @type {ReturnType<typeof setTimeout> | undefined} */
-let staleTimer;
 
 /** @param {Status} status */
 function showStatus(status) {
-  const { gateway, store, faults, encode_time_s: encodeTime, must_wait_s: wait, experience } = status;
-  clearTimeout(staleTimer);
-  staleTimer = setTimeout(markStale, STALE_TIMEOUT_MS);
+  const { gateway, store, faults, encode_time_s: encodeTime, must_wait_s: wait } = status;
   updatedAt = new Date();
   document.body.classList.remove("stale");
   patchChildren(getElement("status-error"), faults.map(({ detail }) => createElement("p", "", detail)));
   showBadges([...new Set([status.health, ...faults.map(({ health }) => health)])].map((health) => BADGE_BY_HEALTH[health]));
   const formatIfKnown = (/** @type {string} */ text) => (status.has_scheduler_data ? text : UNKNOWN);
-  const formatP99 = (/** @type {Distribution} */ { count, p99 }) => formatIfKnown(count > 0 ? formatSeconds(p99) : "");
   const textById = {
-    "must-wait": formatP99(wait),
-    "startup-time": formatP99(experience.startup_s),
-    "seek-time": formatP99(experience.seek_s),
-    "rebuffer-ratio": formatIfKnown(experience.play_s + experience.stall_s > 0 ? `${(100 * experience.rebuffer_ratio).toFixed(2)}%` : ""),
-    "stall-count": status.has_scheduler_data ? `${formatQuantity(experience.stall_count, "stall")} in 30 s` : "",
+    "must-wait": formatIfKnown(wait.count > 0 ? formatSeconds(wait.p99) : ""),
     "must-load": formatIfKnown(formatPercent(status.must_load)),
     "worker-use": formatIfKnown(`${status.busy_slots} / ${status.worker_slots}`),
     "wasted-work": formatIfKnown(encodeTime.total > 0 ? formatPercent(encodeTime.wasted / encodeTime.total) : ""),
@@ -56,7 +45,7 @@ function showStatus(status) {
     "waiting-count": formatIfKnown(formatCount(status.waiting_session_count)),
     "session-count": formatCount(gateway.session_count),
     "gateway-name": `on ${gateway.name}`,
-    "busy-responses": formatQuantity(gateway.busy_responses_total, "busy response"),
+    "busy-responses": formatCount(gateway.busy_responses_total),
     "bytes-served": formatBytes(gateway.bytes_served_total),
     "watch-time": formatDuration(gateway.watch_time_total_s),
     "store-summary": formatStoreSummary(store),
@@ -70,14 +59,10 @@ function showStatus(status) {
   fillTable("hot-titles", status.has_scheduler_data ? createHotTitleRows(status.hot_titles) : [[UNKNOWN]]);
 }
 
-function markStale() {
-  document.body.classList.add("stale");
-  showBadges([[updatedAt ? `No data since ${updatedAt.toLocaleTimeString()}` : "No data", "failure"]]);
-}
-
 /** @param {unknown} error */
 function showOutage(error) {
-  markStale();
+  document.body.classList.add("stale");
+  showBadges([[updatedAt ? `No data since ${updatedAt.toLocaleTimeString()}` : "No data", "failure"]]);
   showError(getElement("status-error"), error);
   drawCharts(undefined);
 }
@@ -87,20 +72,11 @@ function showBadges(badges) {
   patchChildren(getElement("health"), badges.map(([text, className]) => createElement("span", `badge ${className}`, text)));
 }
 
-/**
- * @param {number} count
- * @param {string} noun
- */
-function formatQuantity(count, noun) {
-  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
-}
-
 /** @param {Status["store"]} store */
-function formatStoreSummary({ members, segment_count: segmentCount, fault_tolerance: tolerance, time_until_full_s: seconds, ...store }) {
+function formatStoreSummary({ members, segment_count: segmentCount, fault_tolerance: tolerance, time_until_full_s: seconds }) {
   if (members.every((member) => member.disk_total_bytes === 0)) return UNKNOWN;
-  const growth = store.growth_unknown ? "growth unknown" : "not growing";
-  const forecast = seconds === undefined ? growth : `full in ${formatDuration(seconds)}`;
-  return `${formatQuantity(segmentCount, "segment")}, tolerates ${tolerance} of ${members.length} lost, ${forecast}`;
+  const forecast = seconds === undefined ? "not growing" : `full in ${formatDuration(seconds)}`;
+  return `${formatCount(segmentCount)} segments, tolerates ${tolerance} of ${members.length} lost, ${forecast}`;
 }
 
 /** @param {Status | undefined} status Undefined leaves a gap. */
@@ -148,9 +124,8 @@ function createTierCells(tier, status) {
 /** @param {StoreMember} member */
 function createMemberCells(member) {
   const name = createElement("span", "", `${member.label} `, createElement("span", "note", member.leader ? "leader" : ""));
-  const repair = member.state === "repairing" ? ` ${formatPercent(member.repair_progress)}` : "";
-  const state = member.state === "healthy" ? member.disk_state ?? member.state : member.state + repair;
-  const className = { healthy: "ready", unreachable: "failure", full: "failure" }[state] ?? "warning";
+  const state = member.state === "repairing" ? `repairing ${formatPercent(member.repair_progress)}` : member.state;
+  const className = { healthy: "ready", unreachable: "failure" }[member.state] ?? "warning";
   const isKnown = member.disk_total_bytes > 0;
   return [
     name,

@@ -1,64 +1,27 @@
 /** @import {default as Hls, ErrorData} from "hls.js" */
-/** @import {PlaybackEngine, PlaybackOptions, Track, Title, Bookmark, TrackSelection} from "./types.js" */
-import { buildMediaPlaylistUrl, ProblemError } from "./api.js";
-import { createBasicEngine } from "./basic-engine.js";
+/** @import {PlaybackEngine, PlaybackOptions, Track} from "./types.js" */
+import { ProblemError } from "./api.js";
 import { createHlsConfig } from "./hls-config.js";
-import { findSeekTarget, shortenAudioWaits } from "./hls-waits.js";
 import { findLevel, parseTrackName } from "./hls-tracks.js";
-import { findBitmapName, NO_SUBTITLES } from "./menus.js";
-import { createPlaylistLoader, prefetchPlaylists } from "./prefetch.js";
+import { NO_SUBTITLES } from "./menus.js";
 import { TrackSwitcher } from "./track-switcher.js";
 
+const HLS_MODULE_URL = "./vendor/hls.js";
 const STATUS_UNPROCESSABLE = 422;
 const READY_RESPONSE_TIMEOUT_MS = 400;
 
 /** @type {typeof Hls | undefined} Undefined if the binary was built without npm. */
-let hlsClass;
-
-/** createEngine must wait for it. The cast keeps tsc from checking the library. */
-export const hlsLoading = import(/** @type {string} */ ("./vendor/hls.js"))
-  .then((module) => void (hlsClass = module.default), () => {});
+const hlsClass = await import(HLS_MODULE_URL).then((module) => module.default, () => undefined);
 
 /**
- * Attaches hls.js to video. If that is absent or unsupported, it uses the browser's native HLS, or else the basic engine.
+ * Attaches hls.js to video, or the browser's native HLS if hls.js is absent or unsupported.
  * @param {HTMLVideoElement} video
  * @param {PlaybackOptions} options
  */
 export function createEngine(video, options) {
   if (hlsClass?.isSupported()) return createHlsEngine(hlsClass, video, options);
   if (video.canPlayType("application/vnd.apple.mpegurl")) return createNativeEngine(video, options);
-  if (globalThis.MediaSource) return createBasicEngine(video, options);
-  throw new Error("this browser has neither native HLS nor Media Source Extensions");
-}
-
-/**
- * @param {"video" | "audio"} kind
- * @param {Track} track
- */
-function canDecode(kind, { codec }) {
-  return !codec || (hlsClass?.getMediaSource() ?? globalThis.MediaSource)?.isTypeSupported(`${kind}/mp4;codecs=${codec}`);
-}
-
-/**
- * Requests the playlists of the tracks that hls.js will start on, and returns those tracks, so that they can be demanded meanwhile.
- * @param {HTMLVideoElement} video
- * @param {Title} title
- * @param {Bookmark} start
- * @param {string} playlistUrl
- * @returns {TrackSelection}
- */
-export function prepareStart(video, title, start, playlistUrl) {
-  const original = title.original && canDecode("video", title.original) ? title.original : undefined;
-  const fillsElement = (/** @type {Track} */ { width = 0, height = 0 }) =>
-    Math.max(width, height) >= Math.max(video.clientWidth, video.clientHeight) * devicePixelRatio;
-  const rendition = title.renditions.find(({ name }) => name === start.rendition) ?? original ??
-    title.renditions.find(fillsElement) ?? title.renditions.at(-1);
-  const audioTracks = [...(original?.audio_tracks.filter((track) => canDecode("audio", track)) ?? []), ...title.audio_tracks];
-  const audio = audioTracks.find(({ name }) => start.audio && name.endsWith(start.audio)) ??
-    audioTracks.find((track) => track.default);
-  const mediaUrls = [rendition, audio].flatMap((track) => (track ? [buildMediaPlaylistUrl(track, playlistUrl)] : []));
-  prefetchPlaylists([new URL(selectPlaylist(title, playlistUrl)), ...mediaUrls]);
-  return { rendition: rendition?.name, audio: audio?.name };
+  throw new Error('this browser has no native HLS, and hls.js is unavailable: "make build" embeds it');
 }
 
 /**
@@ -73,12 +36,8 @@ function createNativeEngine(video, { title, playlistUrl, onError }) {
     onError(new ErrorClass(video.error?.message || "the browser could not play the stream"));
   };
   video.src = playlistUrl;
-  // The browser reports only the size of the variant that it plays.
-  const hidesTracks = title.renditions.some(({ height }) => height === title.original?.height);
   return {
-    hidesTracks,
     getTracks() {
-      if (hidesTracks) return undefined;
       const rendition = [title.original, ...title.renditions].find((track) => track?.height === video.videoHeight);
       return rendition && { rendition: rendition.name, audio: title.original?.audio_tracks.find((track) => track.default)?.name };
     },
@@ -97,13 +56,12 @@ function createNativeEngine(video, { title, playlistUrl, onError }) {
  * @returns {PlaybackEngine}
  */
 function createHlsEngine(HlsPlayer, video, options) {
-  const { title, start, playlistUrl, firstRendition, onTrackChange } = options;
+  const { title, start, playlistUrl, onTrackChange } = options;
   const { Events } = HlsPlayer;
   /** @type {Hls} */
   const hls = new HlsPlayer({
     ...createHlsConfig(HlsPlayer, (request) => dropDamagedTrack(hls, request, options)),
-    pLoader: createPlaylistLoader(HlsPlayer), startPosition: start.position, preserveManualLevelOnError: true,
-    startFragPrefetch: true,
+    startPosition: start.position, preserveManualLevelOnError: true,
     audioPreference: findPreference(title.audio_tracks, start.audio),
     subtitlePreference: findPreference(title.subtitle_tracks, start.subtitles),
   });
@@ -115,21 +73,14 @@ function createHlsEngine(HlsPlayer, video, options) {
     // hls.js adapts only within a codec set, so it would never return to an original that is not H.264.
     for (const level of hls.levels) Object.assign(level, { codecSet: level.codecSet.replace(/^(hvc1|vp09|av01)/, "avc1") });
     const index = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
-    if (start.subtitles === NO_SUBTITLES || findBitmapName(start.subtitles)) hls.subtitleTrack = -1;
+    if (start.subtitles === NO_SUBTITLES) hls.subtitleTrack = -1;
     if (index >= 0) hls.loadLevel = hls.startLevel = index;
-    // hls.js decides whether the link can carry an original.
-    else if (firstRendition && firstRendition !== "original") hls.startLevel = findLevel(hls, firstRendition);
-    if (options.requiresOriginal && findLevel(hls, "original") < 0) {
-      hls.config.autoStartLoad = false;
-      options.onError(new ProblemError(503, { code: "busy", detail: "the gateway reaches no worker yet" }));
-    }
   });
   for (const event of [Events.LEVEL_SWITCHING, Events.LEVEL_SWITCHED]) hls.on(event, () => onTrackChange("rendition"));
   hls.on(Events.AUDIO_TRACK_SWITCHING, () => onTrackChange("audio"));
   hls.on(Events.SUBTITLE_TRACK_SWITCH, () => onTrackChange("subtitles"));
   hls.on(Events.ERROR, (_, data) => handleHlsError(hls, data, options));
-  shortenAudioWaits(hls, video);
-  hls.loadSource(selectPlaylist(title, playlistUrl));
+  hls.loadSource(title.original ? playlistUrl.replace("/playlist.m3u8?", selectPlaylist(HlsPlayer, title.original)) : playlistUrl);
   hls.attachMedia(video);
   return {
     getTracks: () => switcher.getDemandedTracks(),
@@ -140,15 +91,13 @@ function createHlsEngine(HlsPlayer, video, options) {
     },
     reportReadiness(readyUntil) {
       switcher.reportReadiness(readyUntil);
-      // If nothing is ready, readyUntil is the stated position, which can lie at the very end of a segment.
-      if (readyUntil > video.currentTime) repeatUnansweredRequests(hls, readyUntil, repeatedFragments);
+      repeatUnansweredRequests(hls, readyUntil, repeatedFragments);
     },
     selectTrack(kind, name) {
       if (kind === "rendition") hasOffer = false;
       switcher.selectTrack(kind, name);
       onTrackChange(kind);
     },
-    findSeekTarget: (keyframeTime) => findSeekTarget(hls, keyframeTime),
     endOffer() {
       hasOffer = false;
       hls.loadLevel = -1;
@@ -168,16 +117,17 @@ function createHlsEngine(HlsPlayer, video, options) {
 }
 
 /**
- * Returns the URL of the playlist with all that the menu can offer.
- * @param {Title} title
- * @param {string} playlistUrl
+ * Returns the file name of the playlist with all that the menu can offer, and the start of its query.
+ * @param {typeof Hls} HlsPlayer
+ * @param {Track & {audio_tracks: Track[]}} original
  */
-function selectPlaylist({ original }, playlistUrl) {
-  if (!original) return playlistUrl;
-  // hls.js would prefer encoded stereo to copied surround.
-  const fullName = original.audio_tracks.every((track) => canDecode("audio", track)) ? "/all.m3u8?audio=original&" : "/all.m3u8?";
+function selectPlaylist(HlsPlayer, original) {
+  const canDecode = (/** @type {string} */ kind, /** @type {Track} */ { codec }) =>
+    !codec || HlsPlayer.getMediaSource()?.isTypeSupported(`${kind}/mp4;codecs=${codec}`);
   // A cold seek in the aligned renditions of all.m3u8 would wait for more encodes.
-  return playlistUrl.replace("/playlist.m3u8?", canDecode("video", original) ? fullName : "/encoded.m3u8?");
+  if (!canDecode("video", original)) return "/encoded.m3u8?";
+  // hls.js would prefer encoded stereo to copied surround.
+  return original.audio_tracks.every((track) => canDecode("audio", track)) ? "/all.m3u8?audio=original&" : "/all.m3u8?";
 }
 
 /**

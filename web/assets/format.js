@@ -9,10 +9,9 @@ export function formatClock(seconds) {
 /** @param {number} seconds */
 export const formatSeconds = (seconds) => `${Number(seconds.toFixed(2))} s`;
 
-// An Intl.NumberFormat at the top level would load locale data before the player's first request.
-export const formatPercent = (/** @type {number} */ ratio) => ratio.toLocaleString("en", { style: "percent", signDisplay: "negative" });
+export const formatPercent = new Intl.NumberFormat("en", { style: "percent" }).format;
 
-export const formatCount = (/** @type {number} */ count) => count.toLocaleString("en", { maximumFractionDigits: 0 });
+export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 
 /** @param {number} bytes */
 export function formatBytes(bytes) {

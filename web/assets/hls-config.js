@@ -1,12 +1,10 @@
 /** @import {default as Hls, CapLevelController, HlsConfig, FragmentLoaderConstructor, Loader, LoaderContext} from "hls.js" */
-/** @import {FragmentLoaderContext, LevelDetails, LoaderCallbacks} from "hls.js" */
+/** @import {FragmentLoaderContext, LoaderCallbacks} from "hls.js" */
 import { isTransientStatus } from "./api.js";
 import { findLevel } from "./hls-tracks.js";
 
 // The delay is up to twice this, so that the retries of all viewers do not coincide.
 const MIN_SUBTITLE_RETRY_DELAY_MS = 1000;
-// The rounding errors of the durations in a playlist add up.
-const ROUNDING_SECONDS = 0.0005;
 
 /**
  * Returns the hls.js settings for segments that are encoded on demand. journal/web-player.md has the measurements.
@@ -24,16 +22,11 @@ export function createHlsConfig(hlsClass, dropTrack) {
     /** @param {Parameters<Loader<LoaderContext>["load"]>} parameters */
     load(...parameters) {
       const [context, config, callbacks] = parameters;
-      const { frag } = /** @type {FragmentLoaderContext} */ (context);
-      const { onError, ...others } = frag.type === "subtitle" ? this.#interceptTransientErrors(callbacks) : callbacks;
+      const isSubtitleSegment = /** @type {FragmentLoaderContext} */ (context).frag.type === "subtitle";
+      const { onError, ...others } = isSubtitleSegment ? this.#interceptTransientErrors(callbacks) : callbacks;
       super.load(context, config, {
         ...others,
-        onError: (...details) => {
-          if (!dropTrack?.(/** @type {XMLHttpRequest} */ (details[2]))) return onError(...details);
-          // hls.js would abort the init segment for that of the next track, and thereby the next track's first segment.
-          frag.initSegment?.loader?.abort();
-          return this.abort();
-        },
+        onError: (...details) => (dropTrack?.(/** @type {XMLHttpRequest} */ (details[2])) ? this.abort() : onError(...details)),
       });
       const { loading } = this.stats;
       Object.defineProperty(loading, "start", { get: () => loading.first || performance.now(), set() {} });
@@ -63,7 +56,6 @@ export function createHlsConfig(hlsClass, dropTrack) {
   return {
     capLevelController: createCapController(hlsClass),
     fLoader: /** @type {FragmentLoaderConstructor} */ (/** @type {unknown} */ (TransferTimeLoader)),
-    streamController: createStreamController(hlsClass),
     // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
     testBandwidth: false,
     startLevel: -1,
@@ -71,40 +63,6 @@ export function createHlsConfig(hlsClass, dropTrack) {
     capLevelToPlayerSize: true,
     // Requests stay within the soon window.
     maxMaxBufferLength: 30,
-  };
-}
-
-/**
- * With B-frames, hls.js moves all segments but the first by the reorder delay. The controller corrects two effects of that.
- * The result is undefined before hls.js 1.7, whose controller cannot be replaced.
- * @param {typeof Hls} hlsClass
- */
-function createStreamController(hlsClass) {
-  const { streamController } = hlsClass.DefaultConfig;
-  return streamController && class GaplessStreamController extends streamController {
-    /**
-     * Extends the first segment to the start of the second. hls.js would load nothing after a seek into that gap.
-     * @param {number} position
-     * @param {LevelDetails} details
-     */
-    getNextFragment(position, details) {
-      const [first, second] = details.fragments;
-      if (second && second.start > first.end) first.setDuration(second.start - first.start);
-      return super.getNextFragment(position, details);
-    }
-
-    /**
-     * For a seek to the first frames of a segment, hls.js would first load the previous one.
-     * @param {number} bufferEnd Equals the position of the video if that is not buffered.
-     * @param {number} end
-     * @param {LevelDetails} details
-     */
-    getFragmentAtPosition(bufferEnd, end, details) {
-      const fragment = bufferEnd === this.media?.currentTime ?
-        details.fragments.findLast(({ playlistOffset }) => playlistOffset <= bufferEnd + ROUNDING_SECONDS) : undefined;
-      const isLate = fragment && fragment.start > bufferEnd && fragment.start < bufferEnd + this.config.maxFragLookUpTolerance;
-      return super.getFragmentAtPosition(isLate ? fragment.start : bufferEnd, end, details);
-    }
   };
 }
 

@@ -1,36 +1,30 @@
 // The list of titles: directory browsing and search. history.state holds its view, so that Back and a reload keep it.
 /** @import {TitleList, TitleSummary} from "./types.js" */
-import { getPageTitleId } from "./bookmark.js";
 import { createElement, createTitleLink, getElement } from "./dom.js";
-import { isAuthorizationError, isTransientError } from "./errors.js";
 import { splitPath } from "./format.js";
-import { fetchDocument, showError } from "./page.js";
+import { fetchDocument, isAuthorizationError, isTransientError, showError } from "./page.js";
 import { getToken, parseClaims } from "./tokens.js";
 
 const PAGE_SIZE = 100;
-// The list grows by itself up to this length, until it has the current title.
-const MAX_AUTOMATIC_ENTRY_COUNT = 3000;
 const TYPING_DELAY_MS = 150;
 const RETRY_DELAY_MS = 2000;
 
 const library = getElement("library");
 const entryList = getElement("titles");
-const moreButton = /** @type {HTMLButtonElement} */ (getElement("more-titles"));
+const moreButton = getElement("more-titles");
 const searchInput = /** @type {HTMLInputElement} */ (getElement("title-search"));
 let listing = new AbortController();
 let shownQuery = "";
 // Only an operator may search the whole source. Others search below the current directory.
 let searchesDirectory = Boolean(parseClaims(getToken(null)).directory);
 
-function getTitleDirectory() {
-  // A title ID is a path in percent-encoding, with "~" for "%".
-  return splitPath(new URLSearchParams(`path=${getPageTitleId()?.replaceAll("~", "%") ?? ""}`).get("path") ?? "")[0];
-}
+const getCurrentTitleId = () => new URLSearchParams(location.search).get("title");
 
 /** Shows the view of the current history entry, which defaults to the directory of its title. */
 export function showLibrary() {
-  const { q = "", directory = new URLSearchParams(location.search).get("directory") ?? getTitleDirectory() } =
-    history.state ?? {};
+  // A title ID is a path in percent-encoding, with "~" for "%".
+  const titlePath = new URLSearchParams(`path=${getCurrentTitleId()?.replaceAll("~", "%") ?? ""}`).get("path") ?? "";
+  const { q = "", directory = new URLSearchParams(location.search).get("directory") ?? splitPath(titlePath)[0] } = history.state ?? {};
   if (searchInput.value !== q) searchInput.value = q;
   const query = String(new URLSearchParams(q.trim() ? { q, ...(searchesDirectory && { directory }) } : { directory }));
   if (query !== shownQuery) loadEntries(query, "");
@@ -39,7 +33,7 @@ export function showLibrary() {
 
 function markCurrentTitle() {
   for (const link of /** @type {NodeListOf<HTMLAnchorElement>} */ (entryList.querySelectorAll("a.title"))) {
-    link.ariaCurrent = new URLSearchParams(link.search).get("title") === getPageTitleId() ? "page" : null;
+    link.ariaCurrent = new URLSearchParams(link.search).get("title") === getCurrentTitleId() ? "page" : null;
   }
 }
 
@@ -47,16 +41,14 @@ function markCurrentTitle() {
  * Shows one page. A page with a cursor is appended to the list.
  * @param {string} query
  * @param {string} cursor
- * @param {boolean} revealsTitle Whether to load and scroll up to the current title.
  */
-async function loadEntries(query, cursor, revealsTitle = !cursor) {
+async function loadEntries(query, cursor) {
   listing.abort();
   const { signal } = (listing = new AbortController());
   shownQuery = "";
   entryList.ariaBusy = "true";
   try {
     showPage(query, cursor, await fetchDocument(`/v1/titles?limit=${PAGE_SIZE}&${query}&cursor=${cursor}`, { signal }));
-    if (revealsTitle) revealCurrentTitle(query);
   } catch (error) {
     if (signal.aborted) return;
     if (isAuthorizationError(error) && !new URLSearchParams(query).has("directory")) {
@@ -64,7 +56,7 @@ async function loadEntries(query, cursor, revealsTitle = !cursor) {
       return showLibrary();
     }
     // The holder of a playback link has no use for the list.
-    library.hidden = isAuthorizationError(error) && Boolean(getPageTitleId());
+    library.hidden = isAuthorizationError(error) && Boolean(getCurrentTitleId());
     showError(getElement("titles-error"), error);
     if (isTransientError(error)) setTimeout(() => signal.aborted || loadEntries(query, cursor), RETRY_DELAY_MS);
   }
@@ -83,25 +75,16 @@ function showPage(query, cursor, { directories, titles, next_cursor: nextCursor 
   getElement("breadcrumbs").replaceChildren(...ancestors.map(createDirectoryLink));
   getElement("titles-error").replaceChildren();
   if (!cursor) entryList.replaceChildren();
-  entryList.append(...directories.map(createDirectoryLink),
-    ...titles.map((title) => createEntryLink(title, parameters.has("q"))));
+  entryList.append(...directories.map(createDirectoryLink), ...titles.map((title) => createEntryLink(title, parameters.has("q"))));
   shownQuery = query;
   entryList.ariaBusy = null;
   library.hidden = false;
   getElement("no-titles").hidden = entryList.hasChildNodes() || nextCursor !== "";
   moreButton.hidden = !nextCursor;
-  moreButton.value = nextCursor;
   moreButton.onclick = () => loadEntries(query, nextCursor);
   markCurrentTitle();
-}
-
-/** @param {string} query */
-function revealCurrentTitle(query) {
   const current = /** @type {HTMLElement | null} */ (entryList.querySelector("[aria-current]"));
-  entryList.scrollTop = current ? current.offsetTop - entryList.clientHeight / 2 : 0;
-  const isTitleDirectory = getPageTitleId() && query === String(new URLSearchParams({ directory: getTitleDirectory() }));
-  if (current || !isTitleDirectory || !moreButton.value || entryList.childElementCount >= MAX_AUTOMATIC_ENTRY_COUNT) return;
-  loadEntries(query, moreButton.value, true);
+  if (!cursor) entryList.scrollTop = current ? current.offsetTop - entryList.clientHeight / 2 : 0;
 }
 
 /** @param {string} directory */

@@ -1,44 +1,12 @@
-/** @import {Bookmark, PlaybackEngine, Title, Track, TrackSelection} from "./types.js" */
+/** @import {PlaybackEngine, Title, Track, TrackSelection} from "./types.js" */
 import { createElement, getElement } from "./dom.js";
 
 export const NO_SUBTITLES = "off";
 
-const LABEL_BY_NAME = { rendition: "Quality", audio: "Audio", subtitles: "Subtitles", rate: "Speed", chapter: "Chapter" };
-
 const container = getElement("track-menus");
 
-const BITMAP_NAME = /bitmap-\d+$/;
-// A slightly cropped picture keeps the height in its name.
-const SIZE_TOLERANCE = 1.02;
-
-/** @type {Track[]} Those of the menus' title. */
-let renditions = [];
-
-/** A rendition between two steps of the ladder is shown with its own height. @param {string} name */
-export function formatRendition(name) {
-  const { width = 0, height = 0 } = renditions.slice(1).find((track) => track.name === name) ?? {};
-  const [boxHeight, namedHeight] = [Math.max(Math.min(width, height), Math.max(width, height) * 9 / 16), parseInt(name)];
-  if (height && boxHeight * SIZE_TOLERANCE < namedHeight) return `${Math.round(boxHeight)}p`;
-  return name === "original" ? "Original" : name.split("-")[0];
-}
-
-/** Returns the name of the bitmap subtitles in a rendition or in a menu value, if any. @param {string | undefined} name */
-export const findBitmapName = (name) => name?.match(BITMAP_NAME)?.[0];
-
-/**
- * Returns title with only the video that shows the bitmap subtitles of bookmark, or none, and gives bookmark such a rendition.
- * @param {Title} title
- * @param {Bookmark} bookmark
- * @returns {Title}
- */
-export function selectBitmap(title, bookmark) {
-  if (!title.bitmap_subtitle_tracks) return title;
-  bookmark.subtitles ||= title.bitmap_subtitle_tracks.find((track) => track.default)?.name;
-  const bitmap = title.bitmap_subtitle_tracks.find(({ name }) => name === bookmark.subtitles);
-  bookmark.rendition &&= bookmark.rendition.split("-")[0] + (bitmap ? `-${bitmap.name}` : "");
-  const playlist_url = `${title.playlist_url}?burn=${bitmap?.name ?? NO_SUBTITLES}`;
-  return { ...title, playlist_url, ...(bitmap && { renditions: bitmap.renditions, original: undefined }) };
-}
+/** @param {string} name */
+export const formatRendition = (name) => (name === "original" ? "Original" : name);
 
 /**
  * Returns the menu values of the audio and subtitles that engine loads. Copied audio has the value of its encoded form.
@@ -46,21 +14,7 @@ export function selectBitmap(title, bookmark) {
  */
 export function getLoadedChoices(engine) {
   const tracks = engine.getTracks();
-  const subtitles = tracks?.subtitles ?? findBitmapName(tracks?.rendition) ?? NO_SUBTITLES;
-  return tracks && { audio: tracks.audio?.replace(/^original-/, ""), subtitles };
-}
-
-/**
- * Returns a native menu, which controls.css shows as an icon or as its value.
- * @param {keyof typeof LABEL_BY_NAME} name
- * @param {HTMLOptionElement[]} options
- * @param {(value: string) => void} onSelect
- */
-export function createMenu(name, options, onSelect) {
-  const label = LABEL_BY_NAME[name];
-  const select = Object.assign(createElement("select", "", ...options), { name, ariaLabel: label, title: label });
-  select.onchange = () => onSelect(select.value);
-  return select;
+  return tracks && { audio: tracks.audio?.replace(/^original-/, ""), subtitles: tracks.subtitles ?? NO_SUBTITLES };
 }
 
 /**
@@ -68,16 +22,24 @@ export function createMenu(name, options, onSelect) {
  * @param {(kind: keyof TrackSelection, name: string) => void} onSelect
  */
 export function createTrackMenus(title, onSelect) {
-  renditions = title.renditions;
-  /** @type {[keyof TrackSelection, Track[]][]} */
+  /** @type {[keyof TrackSelection, string, Track[]][]} */
   const menus = [
-    ["rendition", [{ name: "", display_name: "Auto" }, ...title.renditions, ...(title.original ? [title.original] : [])]],
-    ["audio", title.audio_tracks],
-    ["subtitles", [{ name: NO_SUBTITLES, display_name: "Off" }, ...title.subtitle_tracks, ...(title.bitmap_subtitle_tracks ?? [])]],
+    ["rendition", "Quality", [{ name: "", display_name: "Auto" }, ...title.renditions, ...(title.original ? [title.original] : [])]],
+    ["audio", "Audio", title.audio_tracks],
+    ["subtitles", "Subtitles", [{ name: NO_SUBTITLES, display_name: "Off" }, ...title.subtitle_tracks]],
   ];
-  container.replaceChildren(...menus.filter(([, tracks]) => tracks.length > 1).map(([kind, tracks]) => {
+  container.replaceChildren(...menus.filter(([, , tracks]) => tracks.length > 1).map(([kind, label, tracks]) => {
     const options = tracks.map((track) => new Option(track.display_name || formatRendition(track.name), track.name));
-    return createMenu(kind, options, (name) => onSelect(kind, name));
+    const select = Object.assign(createElement("select", "", ...options), { name: kind });
+    let isPointerInput = false;
+    select.onpointerdown = select.onkeydown = (/** @type {Event} */ event) => {
+      isPointerInput = event instanceof PointerEvent;
+    };
+    select.onchange = () => {
+      onSelect(kind, select.value);
+      if (isPointerInput) getElement("video").focus({ preventScroll: true });
+    };
+    return createElement("label", "", label, select);
   }));
 }
 

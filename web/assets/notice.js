@@ -11,7 +11,7 @@ const retryButton = getElement("retry");
  * Shows content, or removes the notice if that is empty. The same text changes nothing, so focus and typing survive.
  * @param {HTMLElement[]} content
  * @param {HTMLElement[]} actions
- * @param {() => void} [retry] Adds a Retry button, which stays over the video if the notice is dismissed.
+ * @param {() => void} [retry] Adds a Retry button, which stays below the video if the notice is dismissed.
  */
 export function showNotice(content, actions = [], retry = undefined) {
   if (retry) actions = [createButton("Retry", retry), ...actions];
@@ -33,7 +33,7 @@ export function showNotice(content, actions = [], retry = undefined) {
 function setDialogOpen(isOpen) {
   dialog.close();
   // Only a modal dialog is visible and takes input above a fullscreen video. Otherwise the controls must stay usable.
-  if (isOpen && document.fullscreenElement instanceof HTMLVideoElement) dialog.showModal();
+  if (isOpen && document.fullscreenElement) dialog.showModal();
   else dialog.open = isOpen;
 }
 

@@ -1,17 +1,21 @@
-/** @import {DemandResult, PlaybackEngine, PlaybackHost, Title, TrackSelection} from "./types.js" */
-import { GATEWAY_URL, ProblemError, resolveApiUrl } from "./api.js";
-import { scheduleControls, video } from "./controls.js";
-import { addSeekListener, DemandReporter } from "./demand-reporter.js";
+/** @import {DemandResult, PlaybackEngine, Timeline, Title, TrackSelection} from "./types.js" */
+import { GATEWAY_URL, ProblemError } from "./api.js";
+import { buildBookmarkUrl, loadBookmark, saveBookmark } from "./bookmark.js";
+import { DemandReporter } from "./demand-reporter.js";
 import { createButton, createElement, getElement, setTexts } from "./dom.js";
-import { watchEnd } from "./end.js";
-import { createEngine, hlsLoading, prepareStart } from "./engines.js";
-import { isTransientError } from "./errors.js";
+import { createEngine } from "./engines.js";
 import { splitPath } from "./format.js";
 import { bindPlaybackKeys } from "./keys.js";
-import { createTrackMenus, findBitmapName, formatRendition, getLoadedChoices, selectBitmap, updateTrackMenus } from "./menus.js";
+import { createTrackMenus, formatRendition, getLoadedChoices, updateTrackMenus } from "./menus.js";
 import { showNotice } from "./notice.js";
-import { SeekBar } from "./seek-bar.js";
+import { describeError, fetchDocument, isTransientError, pollDocument } from "./page.js";
+import { addSeekListener, measureWaits, showDemandResult } from "./statistics.js";
+import { drawTimeline } from "./timeline.js";
+import { getToken } from "./tokens.js";
 
+const TIMELINE_INTERVAL_MS = 400;
+// Browsers limit the rate of history updates, which scrubbing would exceed.
+const SAVE_INTERVAL_MS = 350;
 // The delay is up to twice this, so that the viewers of a restarted gateway do not return at once.
 const MIN_RETRY_DELAY_MS = 1000;
 const MIN_OFFER_DURATION_MS = 60_000;
@@ -19,8 +23,12 @@ const END_MARGIN_SECONDS = 1;
 // In the first 3 s of a stall, frequent statements find a silent gateway in time for a must segment.
 const STALL_REPORT_INTERVAL_MS = 500;
 const MAX_STALL_REPORT_COUNT = 6;
-// A restarted gateway omits the original until it reaches a worker. Playback that was on it waits for so many retries.
-const MAX_ORIGINAL_RETRY_COUNT = 5;
+
+const video = /** @type {HTMLVideoElement} */ (getElement("video"));
+// A new source resets playbackRate to defaultPlaybackRate.
+video.onratechange = () => {
+  if (video.playbackRate && video.playbackRate !== video.defaultPlaybackRate) video.defaultPlaybackRate = video.playbackRate;
+};
 
 const canPlay = () => video.readyState >= video.HAVE_FUTURE_DATA && !video.error;
 
@@ -32,21 +40,15 @@ const isWaitingError = (error) => error instanceof ProblemError && error.isWaiti
 
 /** Plays one title until signal aborts, and recovers from failures at the same position. */
 export class Playback {
-  #host;
+  #titleId;
   #path;
   #requestOptions;
   #bookmark;
   #reporter;
   /** @type {Title | undefined} */
   #title;
-  /** Ends with the version of #title. */
-  #versionLifetime = new AbortController();
   /** @type {PlaybackEngine | undefined} */
   #engine;
-  /** @type {TrackSelection | undefined} They are demanded until the first engine has chosen. */
-  #firstTracks;
-  #originalRetryCount = 0;
-  #isDeferred;
   /** @type {{error: unknown, isLoading?: boolean} | undefined} It is shown while the video cannot play. */
   #failure;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -61,24 +63,24 @@ export class Playback {
 
   /**
    * @param {string} titleId
-   * @param {PlaybackHost} host
+   * @param {AbortSignal} signal
    */
-  constructor(titleId, host) {
-    const { token, signal, startTimeMs, onWaitEnd, onStall } = host;
-    this.#host = host;
+  constructor(titleId, signal) {
+    const token = getToken(titleId);
+    this.#titleId = titleId;
     this.#path = `/v1/titles/${encodeURIComponent(titleId)}`;
     this.#requestOptions = { token, signal };
-    this.#bookmark = host.bookmark;
-    this.#isDeferred = startTimeMs === undefined;
+    this.#bookmark = loadBookmark(titleId);
     this.#reporter = new DemandReporter(video, {
-      titleId, token, startTimeMs, onWaitEnd, onStall, gatewayUrl: GATEWAY_URL,
-      getTracks: () => (this.#engine?.hidesTracks ? undefined : (this.getTracks() ?? this.#firstTracks)),
+      titleId, token, gatewayUrl: GATEWAY_URL, getTracks: () => this.#engine?.getTracks(),
       onResult: (result) => this.#applyDemandResult(result),
       onError: () => this.#resumeAfterWait(),
+      onHoldChange: (isHeld) => video.classList.toggle("held", isHeld),
     });
+    const saveTimer = setInterval(() => this.#engine && saveBookmark(titleId, this.#bookmark), SAVE_INTERVAL_MS);
     signal.addEventListener("abort", () => {
+      clearInterval(saveTimer);
       clearTimeout(this.#retryTimer);
-      this.#versionLifetime.abort();
       this.#reporter.close();
       this.#engine?.close();
       showNotice([]);
@@ -86,41 +88,29 @@ export class Playback {
     for (const type of ["waiting", "canplay", "seeking"]) video.addEventListener(type, () => this.#updateNotice(), { signal });
     for (const type of ["timeupdate", "seeking"]) video.addEventListener(type, () => this.#recordPosition(), { signal });
     for (const type of ["waiting", "seeking"]) video.addEventListener(type, () => this.#watchStall(0), { signal });
-    video.addEventListener("play", () => this.#endDeferral(), { signal });
-    addSeekListener(video, () => this.#resumeAfterSeek(), signal);
+    addSeekListener(() => this.#resumeAfterSeek(), signal);
+    measureWaits(signal);
     bindPlaybackKeys(video, signal);
-    watchEnd(video, host);
-    scheduleControls();
   }
 
-  getTracks() {
-    return this.#engine?.getTracks();
-  }
-
-  getProgress() {
-    return { position_s: this.#engine ? video.currentTime : this.#bookmark.position, duration_s: this.#title?.duration_s };
-  }
-
-  /** Reports whether the session must send nothing but its demand. */
-  isQueued() {
-    return Boolean(this.#waiting?.retry_after_s);
-  }
-
-  /** @param {number} position */
-  seekTo(position) {
-    video.currentTime = this.#bookmark.position = position;
+  /** Returns a link to the current position and tracks. */
+  buildLink() {
+    return buildBookmarkUrl(this.#titleId, this.#bookmark).href;
   }
 
   /** Starts or resumes loading. Buffered media of the same version is kept. */
   async loadTitle() {
     clearTimeout(this.#retryTimer);
     try {
-      const title = selectBitmap(await this.#host.fetchDocument(this.#path, this.#requestOptions), this.#bookmark);
-      const isNewVersion = title.version !== this.#title?.version || title.playlist_url !== this.#title?.playlist_url;
+      /** @type {Title} */
+      const title = await fetchDocument(this.#path, this.#requestOptions);
+      const previous = this.#title;
       this.#title = title;
-      if (!this.#isDeferred) await this.#startLoading(title, isNewVersion);
-      else this.#showPoster(title);
-      if (isNewVersion) this.#showTitle(title);
+      if (this.#failure) this.#failure.isLoading = true;
+      if (title.version === previous?.version && canPlay() && this.#engine?.resumeLoading) this.#engine.resumeLoading();
+      else this.#startEngine(title);
+      if (title.version !== previous?.version) this.#showTitle(title);
+      if (!previous) this.#pollTimeline();
       this.#updateNotice();
     } catch (error) {
       this.#handleFailure(error);
@@ -129,66 +119,31 @@ export class Playback {
 
   /** @param {Title} title */
   #showTitle(title) {
-    document.title = `${splitPath(title.name)[1]} · playhead`;
-    this.#versionLifetime.abort();
-    const { signal } = (this.#versionLifetime = new AbortController());
-    new SeekBar(title, { ...this.#requestOptions, signal }, (time) => this.#seekToKeyframe(time));
-    this.#host.onTitle(title);
+    const [directory, baseName] = splitPath(title.name);
+    document.title = `${baseName} · playhead`;
+    setTexts({ "title-name": baseName, "title-directory": directory });
+    if (this.#engine?.selectTrack) createTrackMenus(title, (kind, name) => this.#selectTrack(kind, name));
+  }
+
+  #pollTimeline() {
+    const { classList } = getElement("segments");
+    pollDocument(`${this.#path}/timeline`, {
+      ...this.#requestOptions, intervalMs: TIMELINE_INTERVAL_MS, isPaused: () => Boolean(this.#waiting?.retry_after_s),
+      onResult: (/** @type {Timeline} */ timeline) => {
+        classList.remove("stale");
+        drawTimeline(video, timeline, Object.values(this.#engine?.getTracks() ?? {}), /** @type {Title} */ (this.#title));
+      },
+      onError: () => classList.add("stale"),
+    });
   }
 
   /** @param {Title} title */
-  #showPoster({ poster_url: path }) {
-    const { token } = this.#requestOptions;
-    if (path) video.poster = resolveApiUrl(token ? `${path}?token=${token}` : path).href;
-    // A pause or a new source rejects the promise.
-    Object.assign(getElement("start"), { hidden: false, onclick: () => video.play().catch(() => {}) });
-  }
-
-  #endDeferral() {
-    if (!this.#isDeferred) return;
-    this.#isDeferred = false;
-    getElement("start").hidden = true;
-    if (this.#title) this.#startLoading(this.#title, true).catch((error) => this.#handleFailure(error));
-  }
-
-  /**
-   * @param {Title} title
-   * @param {boolean} isNewVersion
-   */
-  async #startLoading(title, isNewVersion) {
-    const position = Math.max(Math.min(this.#bookmark.position, title.duration_s - END_MARGIN_SECONDS), 0);
-    const isFirstEngine = !this.#engine;
-    if (isFirstEngine) {
-      video.currentTime = position;
-      this.#firstTracks = prepareStart(video, title, this.#bookmark, this.#reporter.buildPlaylistUrl(title.playlist_url));
-      // The first statement then has the rate of playback.
-      video.play().catch(() => {});
-      this.#reporter.reportDemand();
-      await hlsLoading;
-      this.#requestOptions.signal.throwIfAborted();
-    }
-    if (this.#failure) this.#failure.isLoading = true;
-    if (!isNewVersion && canPlay() && this.#engine?.resumeLoading) this.#engine.resumeLoading();
-    else this.#startEngine(title, position);
-    if ((isNewVersion || isFirstEngine) && this.#engine?.selectTrack) {
-      createTrackMenus(title, (kind, name) => this.#selectTrack(kind, name));
-    }
-  }
-
-  /**
-   * @param {Title} title
-   * @param {number} position
-   */
-  #startEngine(title, position) {
+  #startEngine(title) {
     const shouldPlay = !this.#engine || !video.paused || video.error;
-    const wasOnOriginal = this.#engine?.getRenditions?.().playing === "original";
-    this.#originalRetryCount = wasOnOriginal ? MAX_ORIGINAL_RETRY_COUNT : Math.max(this.#originalRetryCount - 1, 0);
-    const firstRendition = this.#engine ? undefined : this.#firstTracks?.rendition;
-    if (this.#engine) this.#firstTracks = undefined;
+    const position = Math.max(Math.min(this.#bookmark.position, title.duration_s - END_MARGIN_SECONDS), 0);
     this.#engine?.close();
     this.#engine = createEngine(video, {
-      title, start: { ...this.#bookmark, position }, offeredRendition: this.#offer?.rendition, firstRendition,
-      requiresOriginal: this.#originalRetryCount > 0 && Boolean(title.original),
+      title, start: { ...this.#bookmark, position }, offeredRendition: this.#offer?.rendition,
       playlistUrl: this.#reporter.buildPlaylistUrl(title.playlist_url),
       onTrackChange: (kind) => this.#followTrackChange(kind),
       onError: (error) => this.#handleFailure(error),
@@ -199,14 +154,6 @@ export class Playback {
     if (shouldPlay) video.play().catch(() => {});
   }
 
-  /** @param {number} time */
-  #seekToKeyframe(time) {
-    const { buffered } = video;
-    const isBuffered = [...Array(buffered.length).keys()].some((index) =>
-      buffered.start(index) <= time && time < buffered.end(index));
-    video.currentTime = (!isBuffered && this.#engine?.findSeekTarget?.(time)) || time;
-  }
-
   /**
    * @param {keyof TrackSelection} kind
    * @param {string} name
@@ -215,9 +162,8 @@ export class Playback {
     this.#bookmark[kind] = name;
     setTexts({ "subtitle-error": "" });
     if (kind === "rendition") this.#offer = undefined;
-    const needsOtherVideo = kind === "subtitles" && findBitmapName(name) !== findBitmapName(this.#title?.renditions[0]?.name);
     // An engine that has stopped, or whose request is held, would not load the track.
-    if (needsOtherVideo || (this.#title && !canPlay() && (this.#failure || this.#waiting))) this.loadTitle();
+    if (this.#title && !canPlay() && (this.#failure || this.#waiting)) this.loadTitle();
     else this.#engine?.selectTrack?.(kind, name);
   }
 
@@ -227,7 +173,7 @@ export class Playback {
     const hasMenu = kind === "audio" ? this.#title.audio_tracks.length > 1 : this.#title.subtitle_tracks.length > 0;
     const name = kind !== "rendition" && hasMenu && getLoadedChoices(this.#engine)?.[kind];
     if (name) this.#bookmark[kind] = name;
-    this.#host.onTrackChange?.();
+    saveBookmark(this.#titleId, this.#bookmark);
     updateTrackMenus(this.#engine);
     this.#reporter.reportDemand();
   }
@@ -238,7 +184,7 @@ export class Playback {
 
   /** @param {DemandResult} result */
   #applyDemandResult(result) {
-    this.#host.onDemandResult?.(result);
+    showDemandResult(result);
     this.#engine?.reportReadiness?.(result.ready_until_s);
     // The requests that were refused during a wait are no failure once it has ended.
     if (this.#waiting && this.#failure?.isLoading) this.#failure = undefined;
@@ -278,7 +224,6 @@ export class Playback {
   #handleFailure(error) {
     if (this.#requestOptions.signal.aborted) return;
     this.#failure = { error };
-    if (!canRecover(error)) this.#host.onFailure?.(error);
     if (!(error instanceof ProblemError && error.code === "busy")) this.#waiting = undefined;
     clearTimeout(this.#retryTimer);
     if (isWaitingError(error)) this.#waiting ??= {};
@@ -298,18 +243,16 @@ export class Playback {
     if (canPlay()) {
       if (this.#failure?.isLoading) this.#failure = undefined;
       showNotice([]);
-    } else if (this.#waiting && !this.#engine?.hidesTracks) {
+    } else if (this.#waiting) {
       const rendition = this.#engine?.selectTrack && this.#waiting.offer?.rendition;
       showNotice(
-        [createElement("strong", "", "Waiting for an encoder"),
-          createElement("p", "", "You are in the queue. Playback starts by itself.")],
-        rendition ? [createButton(`Switch to ${formatRendition(rendition)}`,
-          () => this.#selectTrack("rendition", rendition))] : [],
+        [createElement("strong", "", "Waiting for an encoder"), createElement("p", "", "You are in the queue. Playback starts by itself.")],
+        rendition ? [createButton(`Switch to ${formatRendition(rendition)}`, () => this.#selectTrack("rendition", rendition))] : [],
       );
     } else if (this.#failure && !isWaitingError(this.#failure.error)) {
       const { error } = this.#failure;
       const note = canRecover(error) ? [createElement("p", "", "Playback resumes by itself.")] : [];
-      showNotice([...this.#host.describeError(error), ...note], [], () => this.loadTitle());
+      showNotice([...describeError(error), ...note], [], () => this.loadTitle());
     } else {
       showNotice([]);
     }

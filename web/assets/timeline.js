@@ -21,7 +21,7 @@ export function drawTimeline(video, { tracks: encodedTracks, original = [], segm
     ready: ready.map((range) => ({ start: range.start_s / SEGMENT_SECONDS, end: range.end_s / SEGMENT_SECONDS })),
   }));
   const labelByName = new Map([...title.audio_tracks, ...(title.original?.audio_tracks ?? []), ...title.subtitle_tracks]
-    .map((track) => [track.name, `${track.name.startsWith("subtitles") ? "Subtitles" : "Audio"}: ${track.display_name}`]));
+    .map((track) => [track.name, track.display_name]));
   const tracks = [...copiedTracks.slice(0, 1), ...encodedTracks, ...copiedTracks.slice(1)]
     .filter(({ name, ready }) => !labelByName.has(name) || activeNames.includes(name) || ready.length > 0);
   const mainTrack = tracks.find(({ name }) => activeNames.includes(name)) ?? tracks[0];
@@ -67,9 +67,7 @@ function createLane(video, { name, ready, encoding, demanded: { background, soon
       bar.style.right = `calc(100% - ${formatOffset(end, view)})`;
     }
   }
-  // The lanes are replaced at each poll, so a click event can be lost.
-  lane.onpointerup = ({ clientX, button }) => {
-    if (button !== 0) return;
+  lane.onpointerup = ({ clientX }) => {
     const { left, width } = lane.getBoundingClientRect();
     const index = Math.floor(view.start + ((clientX - left) / width) * (view.end - view.start));
     video.currentTime = index * SEGMENT_SECONDS + SEEK_OFFSET_SECONDS;

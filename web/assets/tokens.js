@@ -1,5 +1,4 @@
 // A tab keeps its latest operator or directory tokens, and the latest playback tokens of each title.
-import { getPageTitleId } from "./bookmark.js";
 import { readStoredValue, storeValue } from "./storage.js";
 
 const MAX_TOKEN_COUNT = 2;
@@ -14,6 +13,8 @@ const listTokens = (key) => readStoredValue("sessionStorage", key)?.match(/\S+/g
 
 /** @param {string | null} titleId */
 const listCandidates = (titleId) => [formatStorageKey(titleId), OPERATOR_KEY].flatMap(listTokens);
+
+const getPageTitleId = () => new URLSearchParams(location.search).get("title");
 
 /** Returns the token for a title, or for the operator's requests if titleId is null. @param {string | null} titleId */
 export function getToken(titleId) {

@@ -1,9 +1,7 @@
 // Runs against a cluster that requires tokens, with the titles film.mp4 and "<b>notes.mp4", which is not video.
-// The origins http://*.listed.localhost may embed the player.
-/** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createPage, getStartPosition, seekVideo, showScheduler, waitForPosition, waitForText } from "./browser.js";
+import { createPage, getStartPosition, seekVideo, waitForPosition, waitForText } from "./browser.js";
 
 const { PLAYBACK_TOKEN: playbackToken, OPERATOR_TOKEN: operatorToken = "" } = process.env;
 
@@ -12,9 +10,6 @@ test("a playback token plays its title and leaves the address bar", async (testC
   await page.goto(`/?title=film.mp4#token=${playbackToken}`);
   await waitForPosition(page, 1);
   assert.doesNotMatch(page.url(), /token/);
-  await page.getByRole("button", { name: "Copy link" }).click();
-  await waitForText(page, "#link-note", "no token");
-  await showScheduler(page);
   await waitForText(page, "#ready-ahead", /\d/);
   await waitForText(page, "#encoded-share", "%");
   await page.locator("#library").waitFor({ state: "hidden" });
@@ -78,8 +73,7 @@ test("errors name their cause, and title names stay text", async (testContext) =
 
 test("playback runs up to a damaged segment, shows its problem document, and resumes after a seek", async (testContext) => {
   const page = await createPage(testContext);
-  await page.route(/(p|original)\/2\.m4s/, (route) =>
-    route.fulfill({ status: 422, json: { code: "source_damaged", detail: "chunk 7" } }));
+  await page.route(/(p|original)\/2\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "source_damaged", detail: "chunk 7" } }));
   await page.goto(`/?title=film.mp4#token=${playbackToken}`);
   await waitForText(page, "#notice", /The source is damaged.*chunk 7/);
   await waitForPosition(page, 3.5);
@@ -127,82 +121,4 @@ test("Retry remains after an error is dismissed", async (testContext) => {
   await page.getByRole("button", { name: "Retry" }).click();
   await waitForPosition(page, 0);
   await page.getByRole("button", { name: "Retry" }).waitFor({ state: "hidden" });
-});
-
-/**
- * Opens a page of origin that frames the player, and collects its messages in window.messages.
- * @param {Page} page
- * @param {string} origin
- * @param {string} path
- */
-async function openParent(page, origin, path) {
-  await page.context().grantPermissions(["local-network-access"]);
-  await page.route(`${origin}/`, (route) => route.fulfill({
-    contentType: "text/html", body: `<iframe src="${process.env.GATEWAY_URL}${path}" width="640" height="360" allow="autoplay"></iframe>
-      <script>window.messages = []; onmessage = ({ data }) => messages.push(data);</script>`,
-  }));
-  await page.goto(origin);
-}
-
-/**
- * @param {Page} page
- * @param {string} playhead
- * @param {unknown} [value]
- */
-const sendCommand = (page, playhead, value) => page.evaluate((data) => frames[0].postMessage(data, "*"), { playhead, value });
-
-/**
- * @param {Page} page
- * @param {string} type
- */
-async function takeMessage(page, type) {
-  await page.waitForFunction(`messages.some(({ playhead }) => playhead === "${type}")`);
-  return page.evaluate(`messages.splice(0, messages.findIndex(({ playhead }) => playhead === "${type}") + 1).at(-1)`);
-}
-
-test("a listed origin embeds a clip, which demands nothing before it plays, and controls it", async (testContext) => {
-  const page = await createPage(testContext);
-  /** @type {string[]} */
-  const mediaUrls = [];
-  page.on("request", (request) => /demand|m3u8|m4s/.test(request.url()) && mediaUrls.push(request.url()));
-  await Promise.all([
-    page.waitForResponse((response) => response.ok() && response.url().includes(".jpg")),
-    openParent(page, "http://www.listed.localhost", `/embed/film.mp4?start=3&end=4.5#token=${playbackToken}`),
-  ]);
-  await sendCommand(page, "getState");
-  const ready = await takeMessage(page, "ready");
-  assert.deepEqual([ready.position_s, Math.round(ready.duration_s), ready.paused, mediaUrls], [3, 10, true, []]);
-
-  await page.frameLocator("iframe").locator("#start").click();
-  const ended = await takeMessage(page, "ended");
-  assert.ok(ended.paused && ended.position_s > 4.4 && ended.position_s < 5.5, JSON.stringify(ended));
-  await sendCommand(page, "seek", "7");
-  assert.match((await takeMessage(page, "error")).detail, /expected a number/);
-  await sendCommand(page, "seek", 7);
-  assert.equal((await takeMessage(page, "seeked")).position_s, 7);
-  await sendCommand(page, "play");
-  assert.ok((await takeMessage(page, "ended")).position_s > 9);
-});
-
-test("an embedded player reports a missing token, and uses none that the tab has stored", async (testContext) => {
-  const page = await createPage(testContext);
-  await page.goto(`/#token=${operatorToken}`);
-  await openParent(page, process.env.GATEWAY_URL ?? "", "/embed/film.mp4?autoplay=1");
-  await sendCommand(page, "getState");
-  assert.equal((await takeMessage(page, "error")).code, "unauthorized");
-});
-
-test("an origin that is not listed can neither frame nor control the player", async (testContext) => {
-  const page = await createPage(testContext);
-  await openParent(page, "http://unlisted.localhost", `/embed/film.mp4#token=${playbackToken}`);
-  assert.equal(await page.frames()[1].locator("video").count(), 0);
-
-  // A proxy can remove the policy.
-  await page.route(/\/embed\//, async (route) =>
-    route.fulfill({ contentType: "text/html", body: await (await route.fetch()).text() }));
-  await page.reload();
-  await sendCommand(page, "setMuted", true);
-  await page.frameLocator("iframe").locator("#start").click();
-  await page.frames()[1].waitForFunction("document.querySelector('video').currentTime > 0.5");
-  assert.deepEqual([await page.evaluate("messages"), await page.frames()[1].$eval("video", (video) => video.muted)], [[], false]);
 });

@@ -88,9 +88,6 @@ export async function waitForText(page, selector, hasText) {
   await page.locator(selector, { hasText }).first().waitFor();
 }
 
-/** Shows the timeline and the figures. @param {Page} page */
-export const showScheduler = (page) => page.getByRole("switch", { name: "Scheduler" }).check();
-
 /**
  * Checks that the page fits desktop and phone widths. Saves screenshots if SCREENSHOT_DIRECTORY is set.
  * @param {Page} page

@@ -9,17 +9,13 @@ test("the cluster page follows demand, the loss of a store node and the loss of 
   await waitForText(page, "#health", "Healthy");
   await waitForText(page, "#worker-use", "0 / 2");
 
-  const experience = { number: 1, startup_s: 0.75, seeks_s: [0.25], stall_count: 1, stall_s: 1, play_s: 9 };
   for (const [index, title] of ["synthetic-7", "synthetic-7", "synthetic-8"].entries()) {
-    const data = { title, rendition: "720p", position_s: 100 * index, rate: 1, experience };
+    const data = { title, rendition: "720p", position_s: 100 * index, rate: 1 };
     await page.request.put(`/v1/sessions/viewer-${index}/demand`, { data, failOnStatusCode: true });
   }
   await Promise.all([
     waitForText(page, "#session-count", "3"),
     waitForText(page, "#worker-use", /[12] \/ 2/),
-    waitForText(page, "#startup-time", "0.75 s"),
-    waitForText(page, "#seek-time", "0.25 s"),
-    waitForText(page, "#rebuffer-ratio", "10.00%"),
     waitForText(page, "#must-wait", /\d s/),
     waitForText(page, "#hot-titles tr:first-child", /^synthetic-72$/),
     waitForText(page, "#tiers tr:last-child td:nth-child(3)", /^[1-9]/),
@@ -61,20 +57,4 @@ test("the cluster page shows the whole name of a hot title", async (testContext)
   await page.goto("/cluster");
   await waitForText(page, "#hot-titles", "week-1.mp4");
   assert.equal(await page.locator("#hot-titles td:first-child").evaluate((cell) => cell.scrollWidth - cell.clientWidth), 0);
-});
-
-test("the cluster page marks a full node, an unknown forecast, and the data of a gateway that hangs", async (testContext) => {
-  const page = await createPage(testContext);
-  const status = await (await page.request.get("/v1/status")).json();
-  Object.assign(status.store, { segment_count: 1, time_until_full_s: undefined, growth_unknown: true });
-  Object.assign(status.store.members[0], { state: "healthy", disk_state: "full" });
-  let requestCount = 0;
-  await page.route("/v1/status", (route) => ++requestCount === 1 && route.fulfill({ json: { ...status, must_load: -1e-9 } }));
-  await page.goto("/cluster");
-  await waitForText(page, "#store-members .failure", /^full$/);
-  await waitForText(page, "#store-summary", /^1 segment, .* growth unknown$/);
-  await waitForText(page, "#must-load", /^0%$/);
-  await waitForText(page, "body.stale #health", "No data since");
-  assert.equal(requestCount, 2);
-  assert.doesNotMatch(await page.innerText("#status-error"), /gateway is unreachable/, "the request has already timed out");
 });

@@ -6,7 +6,6 @@ import puppeteer from "puppeteer-core";
 // Playwright drives only its own build of Firefox. The methods of a page that the tests call are the same.
 const browser = await puppeteer.launch({
   browser: "firefox", executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
-  extraPrefsFirefox: { "media.autoplay.default": 0 },
 });
 after(() => browser.close());
 

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { checkLayout, createPage, seekVideo, showScheduler, waitForPosition } from "./browser.js";
+import { checkLayout, createPage, seekVideo, waitForPosition } from "./browser.js";
 
 /**
  * @param {import("playwright-core").Page} page
@@ -26,7 +26,6 @@ function countColors(page) {
 test("plays a cold encrypted title, seeks to a cold position and plays on without a stall", async (testContext) => {
   const page = await createPage(testContext);
   await playTitle(page, "Seahorse Valley");
-  await showScheduler(page);
   assert.ok((await countColors(page)) > 500, "the first frame is blank");
   testContext.diagnostic(`first frame after ${await page.textContent("#seek-wait")}`);
 
@@ -87,7 +86,7 @@ test("states the selected tracks and a pause, and withdraws the demand", async (
 
 test("plays with native HLS when hls.js is absent", async (testContext) => {
   const page = await createPage(testContext);
-  await page.route(/vendor\//, (route) => route.fulfill({ status: 404 }));
+  await page.route("/assets/vendor/hls.js", (route) => route.fulfill({ status: 404 }));
   await Promise.all([page.waitForResponse(/\/demand$/), playTitle(page, "Elephant Valley")]);
   assert.match(await page.$eval("video", (video) => video.src), /playlist\.m3u8/);
 });

@@ -64,18 +64,6 @@ describe("playback", { concurrency: 2 }, () => {
     });
   }
 
-  test("returns to the original after an outage, although the first playlist lacks it", async (testContext) => {
-    const page = await createPage(testContext);
-    await page.goto("/?title=film.mkv");
-    await waitForPosition(page, 0);
-    await page.route(/all\.m3u8/, async (route) =>
-      route.fulfill({ response: await route.fetch({ url: route.request().url().replace("all.m3u8", "encoded.m3u8") }) }), { times: 1 });
-    await page.route(/original\/45\.m4s/, (route) => route.fulfill({ status: 502 }), { times: 1 });
-    await seekVideo(page, 90.5);
-    await waitForPosition(page, 91);
-    await waitForText(page, "select", "Auto (Original)");
-  });
-
   test("keeps its buffer through an outage, and shows no error", async (testContext) => {
     const page = await createPage(testContext);
     await page.route(/\/8\.(m4s|vtt)/, outages["refused connections"]);
@@ -105,16 +93,6 @@ describe("a request without a response", { concurrency: 2 }, () => {
     await waitForPosition(page, 100.5);
   });
 
-  test("does not repeat a request for a segment that is not ready", async (testContext) => {
-    const page = await createPage(testContext);
-    let requestCount = 0;
-    await page.route(/original\/50\.m4s/, () => requestCount++);
-    await page.route(/\/demand$/, (route) => route.fulfill({ json: { ready_until_s: route.request().postDataJSON().position_s, windows: [] } }));
-    await Promise.all([page.waitForRequest(/original\/50\.m4s/), page.goto("/?title=film.mkv&t=101.5")]);
-    for (let count = 0; count < 3; count++) await page.waitForResponse(/\/demand$/);
-    assert.equal(requestCount, 1);
-  });
-
   test("keeps the rendition of a request that it repeats", async (testContext) => {
     const page = await createPage(testContext);
     const videoSegment = /(original|p|aligned)\/\d+\.m4s/;
@@ -123,9 +101,9 @@ describe("a request without a response", { concurrency: 2 }, () => {
     await page.route(/\/demand$/, (route) => route.fulfill({ json: { ready_until_s: readyUntil, windows: [] } }));
     const [first] = await Promise.all([page.waitForRequest(videoSegment), page.goto("/?title=film.mkv")]);
     // From now on hls.js would choose the lowest rendition, as it can when its buffer is almost empty.
-    await page.$eval("link[rel=modulepreload]", async (/** @type {HTMLLinkElement} */ { href }) => {
-      Object.defineProperty((await import(href)).default.prototype, "nextLoadLevel", { get: () => 0 });
-    });
+    await page.evaluate(async (moduleUrl) => {
+      Object.defineProperty((await import(moduleUrl)).default.prototype, "nextLoadLevel", { get: () => 0 });
+    }, "/assets/vendor/hls.js");
     const repeated = page.waitForRequest(videoSegment);
     readyUntil = 60;
     assert.equal((await repeated).url(), first.url());
@@ -137,18 +115,15 @@ describe("the player", { concurrency: 2 }, () => {
     const page = await createPage(testContext);
     await page.goto("/?title=film.mkv");
     await waitForPosition(page, 0);
-    for (const [selector, condition] of [["media-play-button", "video.paused"], ["#seek-bar", "video.currentTime > 45"]]) {
-      await page.click(selector);
+    const { x, y, width, height } = (await page.locator("video").boundingBox()) ?? assert.fail("the video is hidden");
+    await page.mouse.move(x + width / 2, y + height / 2);
+    for (const [left, bottom, condition] of /** @type {const} */ ([[24, 48, "video.paused"], [width / 2, 22, "video.currentTime > 50"]])) {
+      await page.mouse.click(x + left, y + height - bottom, { delay: 50 });
       await waitForVideo(page, `${condition} && !video.seeking`);
       const wasMuted = await page.$eval("video", (video) => video.muted);
       await page.keyboard.press("m");
       assert.equal(await page.$eval("video", (video) => video.muted), !wasMuted);
     }
-    const position = await page.$eval("video", (video) => video.currentTime);
-    await page.getByLabel("Audio").focus();
-    await page.keyboard.press("ArrowRight");
-    assert.ok(Math.abs((await page.$eval("video", (video) => video.currentTime)) - position - 5) < 0.01);
-    assert.equal(await page.getByLabel("Audio").inputValue(), "audio-0");
   });
 
   test("starts on the original in automatic quality before the element has been measured", async (testContext) => {
@@ -169,13 +144,13 @@ describe("the player", { concurrency: 2 }, () => {
     await page.goto("/?title=film.mkv");
     await waitForPosition(page, 0);
     await page.keyboard.press("f");
-    await waitForVideo(page, "document.fullscreenElement?.contains(video)");
+    await waitForVideo(page, "document.fullscreenElement === video");
     await seekVideo(page, 91);
     await waitForText(page, "#notice", "No such title");
     await page.unrouteAll();
     await page.getByRole("button", { name: "Retry" }).click();
     await waitForPosition(page, 91.5);
-    await waitForVideo(page, "document.fullscreenElement?.contains(video) && !document.querySelector('#notice').open");
+    await waitForVideo(page, "document.fullscreenElement === video && !document.querySelector('#notice').open");
   });
 });
 

@@ -4,9 +4,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
 import { describe, test } from "node:test";
-import { parseTime, parseTitleId } from "../assets/bookmark.js";
-import { checkLayout, createPage, getStartPosition, seekVideo, showScheduler, waitForPosition, waitForText,
-  waitForVideo } from "./browser.js";
+import { parseTime } from "../assets/bookmark.js";
+import { checkLayout, createPage, getStartPosition, seekVideo, waitForPosition, waitForText, waitForVideo } from "./browser.js";
 
 const COURSE = "Physics 201 - Classical Mechanics";
 
@@ -17,8 +16,7 @@ const COURSE = "Physics 201 - Classical Mechanics";
  */
 async function waitForTexts(page, selector, expected) {
   await page.waitForFunction(([query, text]) =>
-    [...document.querySelectorAll(query)].map((element) => element.firstChild?.textContent).join("|") === text,
-      [selector, expected.join("|")]);
+    [...document.querySelectorAll(query)].map((element) => element.firstChild?.textContent).join("|") === text, [selector, expected.join("|")]);
 }
 
 /**
@@ -59,16 +57,8 @@ describe("a viewer", { concurrency: 2 }, () => {
     await waitForTexts(page, "#titles a", [1, 11, 21, 31].map((index) => lectures[index]));
     await page.getByRole("link", { name: "Lecture 12" }).click();
     await waitForPosition(page, 0);
-    await showScheduler(page);
     await checkLayout(page, "library");
     assert.ok(await page.$$eval("#titles a", (links) => links.every((link) => link.scrollWidth <= link.clientWidth)));
-  });
-
-  test("sees the current title in the list, even if it is not on the first page", async (testContext) => {
-    const page = await createPage(testContext);
-    await page.route(/limit=100/, (route) => route.continue({ url: route.request().url().replace("limit=100", "limit=10") }));
-    await page.goto(`/?title=Lectures/2024 Autumn/${COURSE}/${COURSE} - Lecture 25.mkv`);
-    await waitForText(page, "#titles [aria-current]", "Lecture 25");
   });
 
   test("keeps the position and tracks in a copied link, a reload and Back", async (testContext) => {
@@ -89,15 +79,12 @@ describe("a viewer", { concurrency: 2 }, () => {
       await Promise.all([target.waitForResponse(/audio-1\/\d+\.m4s/), navigate()]);
       assert.ok(Math.round(await getStartPosition(target)) >= 31);
       await waitForVideo(target, "video.videoHeight === 360 && video.textTracks[0].activeCues?.length");
-      await waitForTexts(target, "#track-menus option:checked", ["360p", "German (Stereo)", "English"]);
+      await waitForTexts(target, "option:checked", ["360p", "German (Stereo)", "English"]);
     };
     const recipient = await createPage(testContext);
     await checkRestored(recipient, () => recipient.goto(link));
     assert.equal(Math.round(await getStartPosition(recipient)), 31);
-    await page.getByLabel("Speed").selectOption("2");
-    await waitForVideo(page, "video.defaultPlaybackRate === 2");
     await checkRestored(page, () => page.reload());
-    await waitForVideo(page, "video.playbackRate === 2");
     await page.getByRole("searchbox").fill("cafe");
     await page.getByRole("link", { name: "Café" }).click();
     assert.ok((await getStartPosition(page)) < 1);
@@ -110,24 +97,16 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
   test("sees in the menus what plays", async (testContext) => {
     const page = await createPage(testContext);
     await page.goto("/?title=film.mkv&t=x&quality=4k&audio=audio-9&subtitles=none");
-    await waitForTexts(page, "#track-menus option:checked", ["Auto (Original)", "English (Stereo)", "Off"]);
+    await waitForTexts(page, "option:checked", ["Auto (Original)", "English (Stereo)", "Off"]);
     await page.$eval("video", (video) => (video.textTracks[0].mode = "showing"));
-    await waitForTexts(page, "#track-menus option:checked", ["Auto (Original)", "English (Stereo)", "English"]);
+    await waitForTexts(page, "option:checked", ["Auto (Original)", "English (Stereo)", "English"]);
 
     await page.getByLabel("Quality").selectOption("original");
     await page.route(/\/(original|subtitles-0)\/\d+\./, (route) => route.fulfill({ status: 422, json: { detail: "damaged" } }));
     await page.reload();
     await waitForText(page, "#subtitle-error", "damaged");
-    await waitForVideo(page, `video.currentTime > 1 && [...document.querySelectorAll("#track-menus option:checked")].map(({ text }) => text).join() ===
+    await waitForVideo(page, `video.currentTime > 1 && [...document.querySelectorAll("option:checked")].map(({ text }) => text).join() ===
       "Auto (" + video.videoHeight + "p),English (Stereo),Off"`);
-  });
-
-  test("leaves a damaged original whose init segment is still loading", async (testContext) => {
-    const page = await createPage(testContext);
-    await page.route(/original\/init\.mp4/, () => {});
-    await page.route(/original\/\d+\./, (route) => route.fulfill({ status: 422, json: { detail: "damaged" } }));
-    await page.goto("/?title=film.mkv");
-    await waitForPosition(page, 0);
   });
 
   test("requests no video again when the subtitles are damaged", async (testContext) => {
@@ -145,8 +124,7 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
   });
 
   for (const isStated of [true, false]) {
-    test(`plays, and embeds with previews and chapters, behind a proxy's path prefix, which is ${isStated ? "" : "not "}stated`,
-      async (testContext) => {
+    test(`plays behind a proxy's path prefix, which is ${isStated ? "" : "not "}stated`, async (testContext) => {
       const page = await createPage(testContext);
       const { origin, strayPaths } = await startPrefixProxy(testContext, isStated);
       await page.goto(`${origin}/video/`);
@@ -156,15 +134,6 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
       ]);
       await waitForPosition(page, 0);
       assert.equal(new URL(page.url()).pathname, "/video/");
-      await page.goto(`${origin}/video/embed/${parseTitleId("Lectures/2024 Autumn/Économie/Café talk.mkv")}?autoplay=1`);
-      await waitForPosition(page, 0);
-      await page.hover("#seek-bar");
-      await page.locator("#preview img:not(.approximate)").waitFor();
-      await waitForTexts(page, "#preview-chapter", ["<b>Supply</b> & demand"]);
-      await page.keyboard.press("k");
-      await page.getByLabel("Chapter").selectOption({ label: "<b>Supply</b> & demand" });
-      assert.equal(await page.$eval("video", (video) => video.currentTime), 31);
-      await page.goto(`${origin}/video/`);
       await Promise.all([page.waitForResponse(`${origin}/video/v1/status`), page.getByRole("link", { name: "Cluster" }).click()]);
       assert.deepEqual(strayPaths, []);
     });
@@ -179,7 +148,6 @@ describe("a viewer at the keyboard", { concurrency: 2 }, () => {
     await waitForPosition(page, 0);
     await page.keyboard.press("Space");
     await waitForVideo(page, "video.paused");
-    await showScheduler(page);
     await page.locator("#overview .lane").waitFor();
     await page.locator("#overview").click({ position: { x: 300, y: 10 } });
     const position = await page.$eval("video", (video) => video.currentTime);
@@ -215,9 +183,4 @@ describe("a viewer at the keyboard", { concurrency: 2 }, () => {
 test("parseTime reads the usual forms of a time", () => {
   assert.deepEqual(["754", "754s", "12:34", "12m34s", "1h", "1:00:05", "7.5", "-3", "x", ""].map(parseTime),
     [754, 754, 754, 754, 3600, 3605, 7.5, 0, 0, 0]);
-});
-
-test("parseTitleId takes an ID or a path", () => {
-  assert.deepEqual(["a~2Fb.mp4", "a/b.mp4", "/Café ~1.mkv"].map(parseTitleId),
-    ["a~2Fb.mp4", "a~2Fb.mp4", "Caf~C3~A9~20~7E1.mkv"]);
 });

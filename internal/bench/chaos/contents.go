@@ -25,15 +25,10 @@ import (
 // maxReplicationLag bounds the age of the commits that a healthy minority of the store nodes can lack.
 const maxReplicationLag = 2 * time.Second
 
-// maxBackupTime is about the duration of `playhead store backup` in a short run.
-const maxBackupTime = 200 * time.Millisecond
-
 // backup holds the disks and the configuration of the store.
 type backup struct {
 	cluster   cluster
 	snapshots map[*node]faultfs.Snapshot
-	// location replaces snapshots for a backup of the running store.
-	location string
 	// takenAt precedes every commit that the snapshots lack, unless an earlier restore has undone it.
 	takenAt time.Time
 }
@@ -126,29 +121,6 @@ func restoreStore(i *injection) error {
 		}
 		return replaceDisks(slices.Concat(i.listNodes(launcher.RoleStore), i.lostNodes, i.spareNodes), copies)
 	})
-}
-
-// backUpRunningStore kills and restarts a store node during the backup.
-func backUpRunningStore(i *injection) error {
-	i.backup = &backup{takenAt: time.Now(), location: filepath.Join(i.config.Directory, fmt.Sprint("backup-", i.random.Uint32()))}
-	i.targets = i.drawStores(min(i.spareTolerance, 1))
-	delay, restart := drawDuration(i.random, maxBackupTime), make(chan error)
-	go func() {
-		_ = wait.Sleep(i.ctx, delay)
-		stopNodes(i.targets, syscall.SIGKILL)
-		restart <- forEachNode(i.targets, (*node).start)
-	}()
-	return cmp.Or(i.runOperatorCommand(i.ctx, "store", "backup", i.backup.location), <-restart)
-}
-
-// restoreRunningStore cuts the power of all store nodes as soon as the command has returned.
-func restoreRunningStore(i *injection) error {
-	i.beginRestore(i.backup.takenAt)
-	i.isOutage, i.targets, i.backup.takenAt = true, i.listNodes(launcher.RoleStore), time.Now()
-	if err := i.runOperatorCommand(i.ctx, "store", "restore", "--replace", i.backup.location); err != nil {
-		return err
-	}
-	return cutPower(i)
 }
 
 // unmountDisks runs most store nodes on empty directories for a while. Half of the time, the others are paused.

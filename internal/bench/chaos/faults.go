@@ -77,8 +77,6 @@ var faultKinds = map[string]faultKind{
 	"purge":               withOperator(purgeTitles),
 	"backup":              withOperator(backUpStore),
 	"restore":             withOperator(restoreStore),
-	"online-backup":       withOperator(backUpRunningStore),
-	"online-restore":      withOperator(restoreRunningStore),
 	"unmounted-disks":     withOperator(unmountDisks),
 	"destroyed-majority":  withOperator(destroyMajority),
 	"pause-before-commit": injectAtHook(failpoint.CommitHook, pauseNodes),

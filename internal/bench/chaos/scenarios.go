@@ -80,9 +80,8 @@ var scenarios = map[string]scenario{
 	"restore": {
 		planRounds: planActions("backup", "restore", "restore", "backup", "restore"), duration: 20 * time.Second,
 	},
-	"online-restore": {planRounds: planActions("online-backup", "online-restore"), duration: 15 * time.Second},
-	"growth":         {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
-	"declare-lost":   {planRounds: planActions("declare-lost", "return", "declare-lost"), duration: 25 * time.Second},
+	"growth":       {planRounds: planGrowth, duration: 25 * time.Second, hasSpareStores: true},
+	"declare-lost": {planRounds: planActions("declare-lost", "return", "declare-lost"), duration: 25 * time.Second},
 	"reuse-id": {
 		planRounds: planActions("reuse-id", "backup", "reuse-id", "restore"), duration: 25 * time.Second, storeCount: 5,
 	},

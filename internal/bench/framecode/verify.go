@@ -1,7 +1,6 @@
 package framecode
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -59,39 +58,9 @@ func (v Video) VerifyTrack(ctx context.Context, track Track) error {
 	return nil
 }
 
-// VerifyImages checks that each of the concatenated JPEG files shows the frame at its element of instants.
-func (v Video) VerifyImages(ctx context.Context, files []byte, instants []time.Duration) error {
-	cells, _, err := decodeCells(ctx, files)
-	if err != nil || len(cells) != len(instants)*cellCount {
-		return cmp.Or(err, fmt.Errorf("there are %d images, expected %d", len(cells)/cellCount, len(instants)))
-	}
-	for offset, instant := range instants {
-		code, expected := parseCode(cells[offset*cellCount:]), v.computeCode(int(instant*framesPerSecond/time.Second))
-		if code != expected {
-			return fmt.Errorf("the image at %s shows the code %#x, expected %#x", instant, code, expected)
-		}
-	}
-	return nil
-}
-
-// decodeCells is decodeFrames with cellCount bytes of output for each frame.
-func decodeCells(ctx context.Context, input []byte) (cells []byte, times []float64, err error) {
-	return decodeFrames(ctx, input, "-fps_mode", "passthrough",
-		"-vf", fmt.Sprintf("scale=%d:%d:flags=area", columnCount, rowCount), "-pix_fmt", "gray", "-f", "rawvideo", "-")
-}
-
-// parseCode returns the code of the first frame in cells.
-func parseCode(cells []byte) (code int) {
-	for bit, cell := range cells[:cellCount] {
-		if cell > (black+white)/2 {
-			code |= 1 << bit
-		}
-	}
-	return code
-}
-
 func (v Video) verifyVideo(ctx context.Context, input []byte, indexes []uint32, frameCount int) error {
-	cells, times, err := decodeCells(ctx, input)
+	cells, times, err := decodeFrames(ctx, input, "-fps_mode", "passthrough",
+		"-vf", fmt.Sprintf("scale=%d:%d:flags=area", columnCount, rowCount), "-pix_fmt", "gray", "-f", "rawvideo", "-")
 	if err != nil {
 		return err
 	}
@@ -99,7 +68,12 @@ func (v Video) verifyVideo(ctx context.Context, input []byte, indexes []uint32, 
 		return fmt.Errorf("segments %v have %d frames, expected %d each", indexes, len(times), frameCount)
 	}
 	for offset, seconds := range times {
-		index, code := indexes[offset/frameCount], parseCode(cells[offset*cellCount:])
+		index, code := indexes[offset/frameCount], 0
+		for bit, cell := range cells[offset*cellCount:][:cellCount] {
+			if cell > (black+white)/2 {
+				code |= 1 << bit
+			}
+		}
 		frameNumber := int(index)*frameCount + offset%frameCount
 		expectedSeconds := float64(frameNumber) / framesPerSecond
 		if code != v.computeCode(frameNumber) || math.Abs(seconds-expectedSeconds) > videoToleranceSeconds {

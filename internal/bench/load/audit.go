@@ -12,6 +12,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 const auditRequestCount = 32
@@ -26,19 +27,22 @@ type auditor struct {
 }
 
 // AuditMeasurements fetches and verifies the whole of every ready segment of measured, and adds the results to it.
-// It stops at the first segment that cannot be read, because each of those takes 8 s.
+// The generators divide config.ReadyAtStart between them, which they all play. It stops at the first segment that
+// cannot be read, because each of those takes 8 s.
 func AuditMeasurements(ctx context.Context, config Config, measured *report.Measurements) error {
 	if err := measured.CheckTrace(config.Trace); err != nil {
 		return err
 	}
 	a := &auditor{Config: config, titles: make([]titleState, len(config.Trace.Titles)), measured: measured}
-	ids := measured.ListReadySegments().ListSegments()
+	ready := measured.ListReadySegments()
+	ready.AddAll(config.ReadyAtStart)
+	if err := a.resolveTitles(ctx, ready); err != nil {
+		return err
+	}
+	ids := a.selectSegments(ready)
 	if config.AuditLimit > 0 && len(ids) > config.AuditLimit {
 		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		ids = ids[:config.AuditLimit]
-	}
-	if err := a.resolveTitles(ctx, ids); err != nil {
-		return err
 	}
 	measured.Audited = trace.SegmentSet{}
 	return requestSegments(ctx, len(ids), auditRequestCount, a.Logger, func(ctx context.Context, index int) error {
@@ -48,12 +52,12 @@ func AuditMeasurements(ctx context.Context, config Config, measured *report.Meas
 	})
 }
 
-func (a *auditor) resolveTitles(ctx context.Context, ids []trace.SegmentID) error {
+func (a *auditor) resolveTitles(ctx context.Context, segments trace.SegmentSet) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	titles := map[*trace.Title]bool{}
-	for _, id := range ids {
-		titles[a.Trace.Titles[id.TitleIndex]] = true
+	for stream := range segments {
+		titles[a.Trace.Titles[stream.TitleIndex]] = true
 	}
 	for title := range titles {
 		group.Go(func() (err error) {
@@ -62,6 +66,26 @@ func (a *auditor) resolveTitles(ctx context.Context, ids []trace.SegmentID) erro
 		})
 	}
 	return group.Wait()
+}
+
+// selectSegments adds the audio of ReadyAtStart to ready, and leaves out the other generators' shares of ReadyAtStart.
+func (a *auditor) selectSegments(ready trace.SegmentSet) []trace.SegmentID {
+	shared := trace.SegmentSet{}
+	for stream, indexes := range a.ReadyAtStart {
+		shared[stream] = indexes
+		if audio := findDefaultTrack(a.titles[stream.TitleIndex].document.AudioTracks); audio != nil {
+			stream.Track, _ = segment.ParseTrack(audio.Name)
+			shared[stream] = indexes
+		}
+	}
+	ready.AddAll(shared)
+	return slices.DeleteFunc(ready.ListSegments(), func(id trace.SegmentID) bool {
+		if !shared.Contains(id) {
+			return false
+		}
+		track := a.findTrack(id.Stream)
+		return track == nil || int(id.Index) >= track.SegmentCount || !a.measured.Subset.Contains(int(id.Index))
+	})
 }
 
 func (a *auditor) findTrack(stream trace.Stream) *client.Track {

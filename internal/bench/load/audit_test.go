@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -15,10 +16,11 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/encoder/fake"
+	"github.com/dimora/playhead/internal/segment"
 )
 
-// auditTwoGenerators replays two viewers on one generator each, who hash nothing, and audits both on the cluster audited.
-func auditTwoGenerators(t *testing.T, played, audited testCluster) (result *report.Report, err error) {
+// auditTwoGenerators replays a warm and a cold viewer on one generator each, and audits both on the cluster audited.
+func auditTwoGenerators(t *testing.T, played, audited testCluster, observer func(Exchange)) (result *report.Report, err error) {
 	played.intercept = func(response http.ResponseWriter, request *http.Request) (bool, error) {
 		if request.Method != http.MethodPut {
 			return false, nil
@@ -33,8 +35,9 @@ func auditTwoGenerators(t *testing.T, played, audited testCluster) (result *repo
 		parts := make([]*report.Measurements, 2)
 		for index := range parts {
 			config := Config{
-				Trace: replayed, Subset: trace.Subset{Index: index, Count: 2}, Gateways: played.openGateways(t),
-				HashInterval: 1 << 40, Logger: slog.New(slog.DiscardHandler),
+				Trace: replayed, Subset: trace.Subset{Index: index, Count: 2}, Gateways: played.openGateways(t), Observer: observer,
+				UsesWarmRanges: true, ReadyAtStart: trace.SegmentSet{{Track: segment.Track720p}: {{End: 5}}},
+				Logger: slog.New(slog.DiscardHandler),
 			}
 			var runErr error
 			parts[index], runErr = Run(t.Context(), config)
@@ -49,11 +52,20 @@ func auditTwoGenerators(t *testing.T, played, audited testCluster) (result *repo
 	return result, err
 }
 
-func TestTheAuditCoversEveryReadySegment(t *testing.T) {
-	result, err := auditTwoGenerators(t, testCluster{}, testCluster{isAllReady: true})
+func TestWarmViewersRequestPrefixesAndTheAuditCoversEveryReadySegment(t *testing.T) {
+	var lengthsByIndex sync.Map
+	result, err := auditTwoGenerators(t, testCluster{}, testCluster{isAllReady: true}, func(exchange Exchange) {
+		if exchange.Segment.Data != nil {
+			lengthsByIndex.Store(exchange.SegmentID.Index, len(exchange.Segment.Data))
+		}
+	})
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
 	require.Equal(t, []int{20 + 3, 20 + 3}, []int{result.ReadyCount, result.AuditedCount})
+	for index, expected := range map[uint32]int{0: prefixBytes, 50: 2 * prefixBytes} {
+		length, _ := lengthsByIndex.Load(index)
+		require.Equal(t, expected, length)
+	}
 }
 
 func TestAuditDetectsEachKindOfViolation(t *testing.T) {
@@ -66,10 +78,10 @@ func TestAuditDetectsEachKindOfViolation(t *testing.T) {
 			_ *http.Request) {
 			h.Attempt++
 		}}},
-		{"second version", testCluster{corruptsPrefixes: true}, testCluster{isAllReady: true}},
+		{"second version", testCluster{corruptsRanges: true}, testCluster{isAllReady: true}},
 		{"the filler", testCluster{}, testCluster{isAllReady: true, editBody: func(body []byte) { body[len(body)-1]++ }}},
 	} {
-		result, err := auditTwoGenerators(t, c.played, c.audited)
+		result, err := auditTwoGenerators(t, c.played, c.audited, nil)
 		require.NoError(t, err)
 		require.NotEmpty(t, result.Violations, c.expected)
 		require.Contains(t, result.Violations[0], c.expected)
@@ -83,7 +95,7 @@ func TestAuditFailsForASegmentThatWasOnlyReportedReady(t *testing.T) {
 		}
 		return true, writeBusy(response)
 	}}
-	result, err := auditTwoGenerators(t, testCluster{}, audited)
+	result, err := auditTwoGenerators(t, testCluster{}, audited, nil)
 	require.ErrorContains(t, err, "/segments/19")
 	require.Less(t, result.AuditedCount, result.ReadyCount)
 }

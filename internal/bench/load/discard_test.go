@@ -25,7 +25,7 @@ func TestDiscardedBodyIsReceivedWholeWithoutACopy(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	gateway := newClient(server.URL, "")
+	gateway := newClient(server.URL, "", nil)
 	whole, err := gateway.GetSegment(t.Context(), client.SegmentRequest{URL: "/"})
 	require.NoError(t, err)
 	request := client.SegmentRequest{URL: "/", PrefixBytes: prefixBytes, DiscardRest: discardBody}

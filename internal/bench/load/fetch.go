@@ -12,12 +12,17 @@ import (
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // StartFetch implements viewer.Service. A fetch needs the title, and then the video and the default audio in parallel.
 func (r *replay) StartFetch(fetch *viewer.Fetch) {
+	if fetch.Viewer == nil {
+		r.requests.Go(func() { r.downloadSegment(fetch) })
+		return
+	}
 	session, id, start := r.getSession(fetch.Viewer), fetch.Segment, time.Now()
 	ctx, cancel := context.WithCancel(r.ctx)
 	session.fetchCancels[fetch] = cancel
@@ -63,6 +68,22 @@ func (r *replay) StartFetch(fetch *viewer.Fetch) {
 	})
 }
 
+// downloadSegment repeats a request of the download tool until it succeeds or the trace ends.
+func (r *replay) downloadSegment(fetch *viewer.Fetch) {
+	ctx, cancel := context.WithDeadline(r.ctx, r.start.Add(r.Trace.Duration))
+	defer cancel()
+	rendition := findRendition(r.titles[fetch.Segment.TitleIndex].document, fetch.Segment.Track)
+	request := client.SegmentRequest{URL: rendition.FormatSegmentURL(int(fetch.Segment.Index)), SessionID: fetch.DownloadSession}
+	for ctx.Err() == nil {
+		_, err := r.downloadClient.GetSegment(ctx, request)
+		if err == nil {
+			r.results <- func() { r.population.Deliver(fetch, true) }
+			return
+		}
+		_ = wait.Sleep(ctx, computeRetryDelay(err))
+	}
+}
+
 // CancelFetch implements viewer.Service.
 func (r *replay) CancelFetch(fetch *viewer.Fetch) {
 	session := r.getSession(fetch.Viewer)
@@ -78,7 +99,9 @@ func (r *replay) fetchSegment(
 	defer bodyBuffers.Put(buffer)
 	state, titleID := &r.titles[id.TitleIndex], r.Trace.Titles[id.TitleIndex].ID
 	request := client.SegmentRequest{URL: track.FormatSegmentURL(int(id.Index)), SessionID: session.id, CMCD: cmcd, Buffer: *buffer}
-	if r.HashInterval > 1 && rand.N(r.HashInterval) > 0 {
+	if session.requestsPrefixes && !id.Track.IsCopied() {
+		request.PrefixBytes = prefixBytes
+	} else if r.HashInterval > 1 && rand.N(r.HashInterval) > 0 {
 		request.PrefixBytes, request.DiscardRest = prefixBytes, discardBody
 	}
 	exchange := Exchange{

@@ -40,18 +40,23 @@ func NewGateways(baseURLs []string, token string) (*Gateways, error) {
 		if parsed, err := url.Parse(baseURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("--gateway is %q, expected a URL such as http://127.0.0.1:8080", baseURL)
 		}
-		gateways.clients = append(gateways.clients, newClient(baseURL, token))
+		gateways.clients = append(gateways.clients, newClient(baseURL, token, nil))
 	}
 	return gateways, nil
 }
 
-func newClient(baseURL, token string) *client.Client {
+func newClient(baseURL, token string, localAddress net.Addr) *client.Client {
 	transport := &http.Transport{
-		DialContext:         discardingDialer{&net.Dialer{Timeout: dialTimeout}}.DialContext,
+		DialContext:         discardingDialer{&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress}}.DialContext,
 		MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true,
 	}
 	pools := connectionPools{playing: transport, waiting: transport.Clone()}
 	return &client.Client{BaseURL: baseURL, Token: token, HTTPClient: &http.Client{Transport: pools}}
+}
+
+// newClientFrom returns a client of the first gateway that connects from localIP, or from any address if that is empty.
+func (g *Gateways) newClientFrom(localIP string) *client.Client {
+	return newClient(g.clients[0].BaseURL, g.clients[0].Token, &net.TCPAddr{IP: net.ParseIP(localIP)})
 }
 
 // Close closes the idle connections.

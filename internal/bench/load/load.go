@@ -34,10 +34,15 @@ type Config struct {
 	Trace    *trace.Trace
 	Subset   trace.Subset
 	Player   viewer.Player
+	Download viewer.Download
 	// PrefersOriginals makes viewers play the original of each title that has one, whatever rendition the trace names.
 	PrefersOriginals bool
 	// ReadyAtStart holds the ready segments of calibrated titles, which cannot be looked up without a probe.
 	ReadyAtStart trace.SegmentSet
+	// UsesWarmRanges makes a session that starts within ReadyAtStart request only the first 4 KiB of each segment, which
+	// cuts delivery by 98%. It is off because no player does that. Turn it on where the network cannot carry
+	// whole segments. See journal/workloads.md.
+	UsesWarmRanges bool
 	// HashInterval, if above 1, makes viewers hash and parse only a random one in so many segments. They receive the others
 	// whole, and compare their ETag, length and first 4 KiB. It is off because that can miss a rare wrong byte.
 	// Turn it on if the generator lags. See journal/originals-benchmark.md.
@@ -100,6 +105,8 @@ type replay struct {
 	population *viewer.Population
 	// sessions is indexed by viewer index.
 	sessions []*session
+	// downloadClient has the connections of the download tool.
+	downloadClient *client.Client
 
 	requests       sync.WaitGroup
 	results        chan func()
@@ -119,8 +126,11 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		results:  make(chan func(), resultQueueLength), closeSemaphore: make(chan struct{}, maxConcurrentCloses),
 	}
 	r.population = viewer.NewPopulation(viewer.Config{
-		Trace: config.Trace, Subset: config.Subset, Player: config.Player, Service: r, Recorder: r.recorder,
+		Trace: config.Trace, Subset: config.Subset, Player: config.Player, Download: config.Download,
+		Service: r, Recorder: r.recorder,
 	})
+	r.downloadClient = config.Gateways.newClientFrom(config.Download.Address)
+	defer r.downloadClient.HTTPClient.CloseIdleConnections()
 	r.recorder.Cluster.ReadyAtStart.AddAll(config.ReadyAtStart)
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
@@ -144,6 +154,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 		r.results <- func() { r.recorder.Cluster.EncodeTime = encodeTime }
 	})
 	r.playTrace()
+	r.recorder.DownloadedCount = r.population.CountDownloadedSegments()
 	defer time.AfterFunc(closeTimeout, cancelRequests).Stop()
 	go func() {
 		r.requests.Wait()

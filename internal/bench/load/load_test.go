@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
@@ -34,9 +33,9 @@ type testCluster struct {
 	// editHeader and editBody, if set, change a segment before its ETag is computed.
 	editHeader func(*fake.Header, *http.Request)
 	editBody   func([]byte)
-	// corruptsPrefixes changes the first 4 KiB of a response after its ETag is computed.
-	corruptsPrefixes bool
-	isAllReady       bool
+	// corruptsRanges changes a range response after its ETag is computed.
+	corruptsRanges bool
+	isAllReady     bool
 }
 
 func (c testCluster) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -84,7 +83,7 @@ func (c testCluster) writeSegment(response http.ResponseWriter, request *http.Re
 		response.Header().Set("Server-Timing", "encode-wait;dur=1000")
 	}
 	response.Header().Set("ETag", `"`+segment.ComputeDigest(body).String()+`"`)
-	if c.corruptsPrefixes {
+	if c.corruptsRanges && request.Header.Get("Range") != "" {
 		body[prefixBytes-1]++
 	}
 	http.ServeContent(response, request, "", time.Time{}, bytes.NewReader(body))
@@ -187,20 +186,6 @@ func TestViewerLeavesFailedGateway(t *testing.T) {
 	}
 }
 
-func TestViewersStayWhileAllGatewaysArePaused(t *testing.T) {
-	var resumeAt atomic.Pointer[time.Time]
-	cluster := testCluster{intercept: func(_ http.ResponseWriter, request *http.Request) (bool, error) {
-		if request.Method == http.MethodPut {
-			resumeAt.CompareAndSwap(nil, new(time.Now().Add(1500*time.Millisecond)))
-		}
-		if end := resumeAt.Load(); end != nil {
-			time.Sleep(time.Until(*end))
-		}
-		return false, request.Context().Err()
-	}}
-	require.Empty(t, replayTrace(t, cluster, Config{}).ErrorCounts)
-}
-
 func TestEncodeTimeIsUnknownAfterSchedulerRestart(t *testing.T) {
 	for uptime, expectedSeconds := range map[time.Duration]float64{time.Hour: 20.5, 8 * time.Second: 0} {
 		getStart := sync.OnceValue(time.Now)
@@ -251,22 +236,7 @@ func TestWarmRequestsEveryPopularSegmentAndRetriesBusyOnes(t *testing.T) {
 			},
 		}
 		titles := workload.ListPopularTitles(nil)[:4]
-		require.NoError(t, WarmPopularStretches(t.Context(), cluster.openGateways(t), titles, slog.New(slog.DiscardHandler)))
-		require.EqualValues(t, 4*450, servedCount.Load())
-	})
-}
-
-func TestWarmReceivesOnlyThePrefixOfEachSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gateways := testCluster{editHeader: func(_ *fake.Header, request *http.Request) {
-			assert.Equal(t, "bytes=0-4095", request.Header.Get("Range"))
-		}}.openGateways(t)
-		titles := workload.ListPopularTitles(nil)[:1]
-		require.NoError(t, WarmPopularStretches(t.Context(), gateways, titles, slog.New(slog.DiscardHandler)))
-		request := client.SegmentRequest{URL: "/segments/0", PrefixBytes: prefixBytes}
-		received, err := gateways.clients[0].GetSegment(t.Context(), request)
-		require.NoError(t, err)
-		require.Len(t, received.Data, prefixBytes)
-		require.EqualValues(t, 2*prefixBytes, received.Size)
+		require.NoError(t, WarmPopularStretches(t.Context(), cluster.openGateways(t), titles, true, slog.New(slog.DiscardHandler)))
+		require.EqualValues(t, 4*450*(1+2), servedCount.Load(), "once for the encode, and once for each gateway")
 	})
 }

@@ -28,12 +28,9 @@ const (
 // StateDemand implements viewer.Service.
 func (r *replay) StateDemand(owner *viewer.Viewer) {
 	session, titleIndex, track := r.getSession(owner), owner.Title.Index, owner.Track
-	if session.sequence++; session.experience == nil {
-		session.experience = owner.TakeExperience()
-	}
+	session.sequence++
 	stated := &client.Demand{
 		Title: owner.Title.ID, PositionSeconds: owner.Position.Seconds(), Rate: owner.Rate, Sequence: session.sequence,
-		Experience: session.experience,
 	}
 	r.startRequest(func() {
 		title := r.waitForTitle(session.ctx, session, titleIndex)
@@ -54,12 +51,7 @@ func (r *replay) StateDemand(owner *viewer.Viewer) {
 		if session.updateWait(&exchange); exchange.Err != nil {
 			return
 		}
-		r.results <- func() {
-			if session.experience == stated.Experience && exchange.DemandResult.Waiting.GetRetryDelay() == 0 {
-				session.experience = nil
-			}
-			r.recordDemandResult(title, trace.Stream{TitleIndex: titleIndex, Track: track}, &exchange)
-		}
+		r.results <- func() { r.recordDemandResult(title, trace.Stream{TitleIndex: titleIndex, Track: track}, &exchange) }
 	})
 }
 

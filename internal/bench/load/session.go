@@ -8,19 +8,21 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/viewer"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // session is one viewer's session. All its requests go to one gateway until that gateway fails.
 type session struct {
-	id     string
-	number int
+	id               string
+	number           int
+	requestsPrefixes bool
 	// ctx ends when the session is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// The goroutine that owns the population owns sequence, the unacknowledged experience and fetchCancels.
-	experience   *client.Experience
+	// The goroutine that owns the population owns sequence and fetchCancels.
 	sequence     uint64
 	fetchCancels map[*viewer.Fetch]context.CancelFunc
 
@@ -59,8 +61,11 @@ func (r *replay) getSession(owner *viewer.Viewer) *session {
 		if r.Player.IsStock {
 			prefix = sessions.MintedPrefix // A real stock player has fetched a playlist.
 		}
+		first := trace.SegmentID{
+			Stream: trace.Stream{TitleIndex: owner.Title.Index, Track: owner.Track}, Index: segment.ToIndex(owner.Position),
+		}
 		r.sessions[owner.Index] = &session{
-			ctx: ctx, cancel: cancel,
+			ctx: ctx, cancel: cancel, requestsPrefixes: r.UsesWarmRanges && r.ReadyAtStart.Contains(first),
 			id:     fmt.Sprintf("%s%s-%d-%d", prefix, r.runID, r.Trace.ViewerIDs[owner.Index], owner.SessionNumber),
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
 			route: newRoute(r.Balancer.chooseFirst(owner.Index/max(r.Subset.Count, 1) + r.Subset.Index)),

@@ -39,6 +39,9 @@ func (r *replay) resolveTitles(ctx context.Context) error {
 			group.Go(func() error { return r.resolveTitle(groupCtx, title, tracks) })
 		}
 	}
+	for _, title := range r.Download.Titles {
+		group.Go(func() error { return r.resolveTitle(groupCtx, title, []segment.Track{trace.DefaultTrack}) })
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -21,11 +21,15 @@ import (
 const (
 	// warmRequestsPerSlot keeps one segment queued behind each running encode.
 	warmRequestsPerSlot = 2
+	fillRequestCount    = 16
 	progressInterval    = 10 * time.Second
 )
 
-// WarmPopularStretches returns once the popular stretch of every title is ready.
-func WarmPopularStretches(ctx context.Context, gateways *Gateways, titles []*trace.Title, logger *slog.Logger) error {
+// WarmPopularStretches returns once the popular stretch of every title is ready. With
+// fillsCaches, every gateway has served each of its segments.
+func WarmPopularStretches(
+	ctx context.Context, gateways *Gateways, titles []*trace.Title, fillsCaches bool, logger *slog.Logger,
+) error {
 	status, err := gateways.GetStatus(ctx)
 	if err != nil {
 		return err
@@ -37,7 +41,17 @@ func WarmPopularStretches(ctx context.Context, gateways *Gateways, titles []*tra
 	if err != nil {
 		return err
 	}
-	return gateways.requestPrefixes(ctx, urls, warmRequestsPerSlot*status.WorkerSlots, logger)
+	if err := gateways.requestPrefixes(ctx, urls, warmRequestsPerSlot*status.WorkerSlots, logger); err != nil || !fillsCaches {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, gateway := range gateways.clients {
+		single := Gateways{clients: []*client.Client{gateway}}
+		group.Go(func() error {
+			return single.requestPrefixes(ctx, urls, fillRequestCount, logger.With("gateway", gateway.BaseURL))
+		})
+	}
+	return group.Wait()
 }
 
 // requestPrefixes keeps requestCount requests in flight, and repeats those that are answered as busy.

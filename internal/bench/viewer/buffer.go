@@ -48,9 +48,7 @@ func (v *Viewer) alignBuffer() {
 			v.leaveMustWindow(entry)
 		}
 	}
-	if v.isSeeking && v.hasStartBuffer() {
-		v.endSeek()
-	}
+	v.isSeeking = v.isSeeking && !v.hasStartBuffer()
 }
 
 func (v *Viewer) hasStartBuffer() bool {
@@ -141,7 +139,6 @@ func (v *Viewer) startFetches() {
 		case entry.fetch == nil:
 			entry.fetch = &Fetch{Viewer: v, Segment: entry.segment, IsPending: true}
 			config.Service.StartFetch(entry.fetch)
-			v.hasStalled = false
 		}
 		isAllowed = !config.IsStock
 	}

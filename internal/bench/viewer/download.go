@@ -2,12 +2,10 @@ package viewer
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/eventqueue"
 	"github.com/dimora/playhead/internal/bench/trace"
-	"github.com/dimora/playhead/internal/encoder/fake"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -31,19 +29,9 @@ type Download struct {
 	// ConnectionCount is zero if there is no tool.
 	ConnectionCount int
 	SessionMode     string
-	Titles          []*trace.Title
-}
-
-// AddTitles adds one synthetic title for each connection to replayed and to Titles.
-func (d *Download) AddTitles(replayed *trace.Trace) error {
-	for number := range d.ConnectionCount {
-		id := fake.FormatTitleID(fake.TitleCount - 1 - number)
-		if slices.ContainsFunc(replayed.Titles, func(title *trace.Title) bool { return title.ID == id }) {
-			return fmt.Errorf("the trace plays %s, which the download tool needs for itself", id)
-		}
-		d.Titles = append(d.Titles, replayed.AddTitle(id))
-	}
-	return nil
+	// Address is the tool's local IP address. It is empty if the tool shares that of the viewers.
+	Address string
+	Titles  []*trace.Title
 }
 
 // downloadState is the progress of the Download of a Population.

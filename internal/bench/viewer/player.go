@@ -31,9 +31,6 @@ func (v *Viewer) FormatCMCD() string {
 		bufferEnd = min(segment.GetStart(v.buffer[offset].segment.Index+1), v.Title.Duration)
 	}
 	keys := fmt.Sprintf("bl=%d", (bufferEnd - v.Position).Round(cmcdResolution).Milliseconds())
-	if v.hasStalled {
-		keys += ",bs"
-	}
 	if v.Rate != 0 && v.Rate != 1 {
 		keys += fmt.Sprintf(",pr=%g", v.Rate)
 	}

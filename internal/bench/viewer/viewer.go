@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/eventqueue"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/demand"
@@ -23,13 +22,8 @@ type Viewer struct {
 	Rate          float64
 
 	population *Population
-	// experience is that since the last TakeExperience. The current play or seek began at seekStart.
-	experience client.Experience
-	seekStart  time.Duration
-	// isStarting holds from a play until playback can start, and hasStalled from a stall until the next fetch.
-	isStarting, isStalled, hasStalled bool
-	isActive                          bool
-	hasPlayed                         bool
+	isActive   bool
+	hasPlayed  bool
 	// isSeeking holds from a play or seek until playback can start.
 	isSeeking bool
 	// cause is that of the event being applied, and otherwise CausePlayback.
@@ -68,9 +62,6 @@ func (v *Viewer) applyEvent(event *trace.Event) {
 		v.endSession(event.End)
 		return
 	}
-	if v.cause != CauseSwitch {
-		v.seekStart, v.isStarting, v.isStalled = v.population.now, v.isStarting || v.cause == CausePlay, false
-	}
 	v.isSeeking = v.isSeeking || !v.isActive
 	v.isActive, v.restateAt = true, v.population.now
 	v.update()
@@ -98,7 +89,7 @@ func (v *Viewer) endSession(end string) {
 		config.Service.CloseSession(v)
 	}
 	v.SessionNumber++
-	v.isActive, v.hasPlayed, v.wakeAt, v.experience = false, false, eventqueue.Never, client.Experience{}
+	v.isActive, v.hasPlayed, v.wakeAt = false, false, eventqueue.Never
 }
 
 // movePlayhead accounts for the time since movedAt. A timer fires at every
@@ -111,33 +102,11 @@ func (v *Viewer) movePlayhead() {
 	}
 	if current, recorder := &v.buffer[0], v.population.config.Recorder; current.isPlayable {
 		v.Position = min(v.Position+time.Duration(float64(now-start)*v.Rate), v.Title.Duration)
-		v.hasPlayed, v.isStalled = true, false
-		v.experience.PlaySeconds += (now - start).Seconds()
+		v.hasPlayed = true
 		recorder.RecordPlay(current.playableSegment, start, now)
 	} else {
-		if v.experience.StallSeconds += (now - start).Seconds(); !v.isStalled {
-			v.experience.StallCount, v.isStalled, v.hasStalled = v.experience.StallCount+1, true, true
-		}
 		recorder.RecordStall(v.Index, current.segment, start, now)
 	}
-}
-
-// endSeek records that playback can start after a play or a seek.
-func (v *Viewer) endSeek() {
-	if seconds := (v.population.now - v.seekStart).Seconds(); v.isStarting {
-		v.experience.StartupSeconds = seconds
-	} else if len(v.experience.SeekSeconds) < client.MaxReportedSeekCount {
-		v.experience.SeekSeconds = append(v.experience.SeekSeconds, seconds)
-	}
-	v.isSeeking, v.isStarting = false, false
-}
-
-// TakeExperience returns the session's next report.
-func (v *Viewer) TakeExperience() *client.Experience {
-	v.experience.Number++
-	taken := v.experience
-	v.experience = client.Experience{Number: taken.Number}
-	return &taken
 }
 
 // update sends the requests that the current state calls for, and sets the next timer.

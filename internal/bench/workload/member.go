@@ -98,6 +98,9 @@ func newMember(config Config, behavior behavior, catalog catalog, index int) *me
 		stormAt:         math.Inf(1), endAt: duration, viewerID: int64(index),
 	}
 	joinsStorm := index%10 < stormShare*10 && (config.ChooseTitle == nil || s.playsOriginals)
+	if behavior.isolatesColdViewers {
+		s.isPopular = joinsStorm || computeQuantile(5) < (behavior.popularShare-stormShare)/(1-stormShare)
+	}
 	if behavior.popularShare > 0 && !s.isPopular {
 		s.medianWatchTime = behavior.medianColdWatchSeconds
 	}
@@ -204,9 +207,17 @@ func (s *member) startPlay(number int, choosePosition func() float64) {
 
 func (s *member) drawTitle() int {
 	if s.isPopular {
-		return drawZipfRank(s.random, PopularTitleCount, popularZipfExponent)
+		return drawZipfRank(s.random, s.behavior.popularTitleCount, popularZipfExponent)
 	}
-	return s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent)
+	return s.avoidPopularTitles(s.catalog.drawColdTitle(s.random, s.behavior.zipfExponent))
+}
+
+// avoidPopularTitles moves a cold title's number on if it wraps around to a popular real title.
+func (s *member) avoidPopularTitles(number int) int {
+	if s.behavior.isolatesColdViewers && IsPopular(GetTitle(s.config.Titles, number)) {
+		return number + PopularTitleCount
+	}
+	return number
 }
 
 func (s *member) drawStartPosition() float64 {

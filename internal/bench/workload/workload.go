@@ -10,6 +10,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,6 +40,8 @@ type Config struct {
 	ArrivalDuration time.Duration
 	// OriginalShare is the share of viewers who play only originals.
 	OriginalShare float64
+	// PopularShare, if positive, replaces the share of viewers who stay within the popular stretches.
+	PopularShare float64
 	// Titles is nil for synthetic titles.
 	Titles *calibration.Catalog
 	// ChooseTitle, if set, replaces the look-up in Titles. Only viewers of originals then join a storm, in which they play encodes.
@@ -56,9 +59,13 @@ type behavior struct {
 	openingShare float64
 	// popularShare is the share of viewers who stay within the popular stretches.
 	popularShare float64
+	// popularTitleCount is the number of popular titles that they play.
+	popularTitleCount int
 	// medianColdWatchSeconds applies to the other viewers, who leave their titles sooner.
 	medianColdWatchSeconds float64
-	hasStorm               bool
+	// isolatesColdViewers keeps the other viewers out of the popular titles and out of a storm, so their load stays constant.
+	isolatesColdViewers bool
+	hasStorm            bool
 	// hasSurge makes half of the viewers present only in the middle of the trace.
 	hasSurge bool
 	// hasArrivals makes five of six viewers arrive together while the others play, and stay.
@@ -71,8 +78,12 @@ var behaviors = []behavior{
 	{name: "browse", seekIntervalSeconds: 25, zipfExponent: 0.8, openingShare: 0.5},
 	{name: "scatter", seekIntervalSeconds: 60, zipfExponent: 0.6},
 	{
-		name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5,
-		popularShare: 0.9764, medianColdWatchSeconds: 50,
+		name: "archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.9764,
+		popularTitleCount: PopularTitleCount, medianColdWatchSeconds: 50,
+	},
+	{
+		name: "real-archive", seekIntervalSeconds: 60, zipfExponent: 0.6, openingShare: 0.5, popularShare: 0.984,
+		popularTitleCount: 10, medianColdWatchSeconds: 70, isolatesColdViewers: true,
 	},
 	{name: "storm", seekIntervalSeconds: 60, zipfExponent: 0.6, hasStorm: true},
 	{name: "overload", seekIntervalSeconds: 60, zipfExponent: 0.8, openingShare: 0.5, hasSurge: true},
@@ -133,7 +144,11 @@ func BuildTrace(config Config) (*trace.Trace, error) {
 	return generated, nil
 }
 
-func (c Config) getBehavior() behavior { return behaviors[slices.Index(ListNames(), c.Name)] }
+func (c Config) getBehavior() behavior {
+	selected := behaviors[slices.Index(ListNames(), c.Name)]
+	selected.popularShare = cmp.Or(c.PopularShare, selected.popularShare)
+	return selected
+}
 
 func (c Config) validate() error {
 	seconds := c.Duration.Seconds()
@@ -152,6 +167,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--arrive-within is %s, expected a time within the trace of %s", c.ArrivalDuration, c.Duration)
 	case !(c.OriginalShare >= 0 && c.OriginalShare <= 1):
 		return fmt.Errorf("--original-share is %g, expected 0 to 1", c.OriginalShare)
+	case c.PopularShare > 0 && c.getBehavior().popularTitleCount == 0:
+		return fmt.Errorf("--viewers and --peak-load together need an archive workload, not %s", c.Name)
 	case c.StormAt < 0 || c.StormAt >= c.Duration:
 		return fmt.Errorf("--storm-at is %s, expected a time within the trace of %s", c.StormAt, c.Duration)
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -151,4 +152,28 @@ func TestViewersOfOriginalsArriveEvenly(t *testing.T) {
 	}
 	require.InDelta(t, viewerCount/4, earlyCount, 60)
 	require.InDelta(t, 20, encodedCount, 2)
+}
+
+func TestRealArchiveFitsItsWarmShareAndKeepsItsLoadAfterAStorm(t *testing.T) {
+	video := calibration.Video{DurationSeconds: 3600, EncodeCPUSeconds: []float64{1600, 2800, 4000}}
+	for number := range 300 {
+		video.Names = append(video.Names, fmt.Sprint(number))
+	}
+	titles, err := calibration.NewCatalog([]*calibration.File{{Videos: []calibration.Video{video}}})
+	require.NoError(t, err)
+	config := Config{Name: "real-archive", ViewerCount: 2500, Duration: 100 * time.Second, StormAt: 50 * time.Second, Titles: titles}
+	cluster := report.Cluster{WorkerSlots: 40}
+	config.PopularShare, err = FindPopularShare(config, cluster, 0.89)
+	require.NoError(t, err)
+	require.InDelta(t, 0.984, config.PopularShare, 0.005)
+	generated := buildTrace(t, config)
+	cluster.ReadyAtStart = ListPopularSegments(generated)
+	require.Len(t, cluster.ReadyAtStart, 10*3)
+	work := report.ComputeMustWork(generated, trace.Subset{}, cluster)
+	require.InDelta(t, 0.87, work.ComputePeakLoad(), 0.02)
+	require.InDelta(t, 0.85, work.ComputeLoad(55*time.Second, 85*time.Second), 0.05)
+
+	config.Name = "scatter"
+	_, err = FindPopularShare(config, cluster, 0.89)
+	require.ErrorContains(t, err, "need an archive workload")
 }

@@ -30,8 +30,6 @@ func (e Encoder) Encode(ctx context.Context, job encoder.Job, emit func(index ui
 	number, err := ParseTitleID(job.Title.ID)
 	if err != nil {
 		return err
-	} else if job.Track.Kind() == segment.KindImage {
-		return e.encodeImage(ctx, number, job, emit)
 	}
 	for isContinuation := false; !job.Segments.IsEmpty(); isContinuation = true {
 		var body []byte

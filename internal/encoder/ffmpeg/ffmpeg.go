@@ -153,9 +153,6 @@ func (e *Encoder) probeSource(
 func (e *Encoder) encodeJob(
 	ctx context.Context, job encoder.Job, title *titleReader, emit func(index uint32, data []byte) error,
 ) (err error) {
-	if job.Track.Kind() == segment.KindImage {
-		return e.encodeImage(ctx, job, title, emit)
-	}
 	job, suffixErr := title.Data.LimitJob(job)
 	if suffixErr != nil && job.Segments.IsEmpty() {
 		return suffixErr
@@ -200,14 +197,12 @@ func (r *titleReader) encodeRun(ctx context.Context, job *transcode.Job) error {
 	r.Logger.DebugContext(ctx, "encoding a run", "segments", job.Segments, "tier", job.Tier, "thread_count", job.Threads)
 	switch job.Track.Kind() {
 	case segment.KindVideo:
-		switch {
-		case job.Track.IsCopied():
+		if job.Track.IsCopied() {
 			return r.encodeReplacement(ctx, job)
-		case job.Track.IsBurned():
-			return r.encodeBurnedVideo(ctx, job)
-		case r.Data.Passages != nil:
+		} else if r.Data.Passages != nil {
 			return r.encodeJoinedVideo(ctx, job)
-		case r.Data.EditedVideo != nil:
+		}
+		if r.Data.EditedVideo != nil {
 			return r.encodeEditedVideo(ctx, job)
 		}
 		return transcode.EncodeVideo(ctx, job, r.Data.Description.Video)

@@ -70,7 +70,7 @@ func computeDuration(description *media.Description, tracks []segment.TrackInfo)
 	return min(duration, segment.GetStart(lastIndex+1)), nil
 }
 
-// addCosts sets manifest.SourceCosts, manifest.CostFactors and manifest.PreviewTimes.
+// addCosts sets manifest.SourceCosts and manifest.CostFactors.
 func (p *titleProbe) addCosts(manifest *segment.Manifest) {
 	video, origin := p.data.Description.Video, p.data.Description.Origin
 	if video == nil {
@@ -92,10 +92,10 @@ func (p *titleProbe) addCosts(manifest *segment.Manifest) {
 	for ordinal, track := range transcode.ListRenditions(video) {
 		manifest.CostFactors.PixelCounts[ordinal] = uint32(track.Width * track.Height)
 	}
-	manifest.SourceCosts, manifest.PreviewTimes = container.ComputeSourceCosts(extents, origin, firstFrameTimes)
+	var keyframeTimes segment.StartTimes
+	manifest.SourceCosts, keyframeTimes = container.ComputeSourceCosts(extents, origin, firstFrameTimes)
 	if manifest.SourceCosts != nil {
-		manifest.CostFactors.ShortGOPSeconds = segment.FindShortGOP(manifest.PreviewTimes)
-		manifest.PreviewTimes = manifest.ListPreviewTimes()
+		manifest.CostFactors.ShortGOPSeconds = segment.FindShortGOP(keyframeTimes)
 	} else {
 		// segment.WorkModel assumes a typical size for each segment.
 		manifest.CostFactors.Decode *= float32(segment.ComputeSizeFactor(p.source.Size() / int64(manifest.SegmentCount())))

@@ -234,7 +234,7 @@ func TestGainedOriginalWithAnOpenGOPKeepsTheStoredVersion(t *testing.T) {
 		require.NoError(t, err)
 		if title.Probe = probe; testCase.isIndexed {
 			title.encoder.copyLimits.Stored = probe.Manifest
-			require.NoError(t, encoder.CompareFields(probe.Manifest, title.indexSource(t).Manifest.OmitAddedTracks(probe.Manifest)))
+			require.NoError(t, encoder.CompareFields(probe.Manifest, title.indexSource(t).Manifest.OmitAddedCopies(probe.Manifest)))
 		}
 		if testCase.expectsOriginal {
 			require.Len(t, title.remuxTrack(t, segment.TrackOriginal), 1+len(title.Manifest.Original.Tracks[0].Starts))

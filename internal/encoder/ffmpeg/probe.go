@@ -20,7 +20,6 @@ import (
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
-	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -48,9 +47,6 @@ type titleProbe struct {
 	metadata *matroska.Metadata
 	data     reader.TitleData
 	pages    container.Pages
-	// chapters holds those of the container, with source timestamps, and chapterCues those of a sidecar.
-	chapters    []segment.Chapter
-	chapterCues []subtitles.Cue
 }
 
 func (e *Encoder) probeFile(
@@ -79,9 +75,6 @@ func (e *Encoder) probeFile(
 	manifest, err := p.buildManifest(ctx, file)
 	if err == nil {
 		err = p.planCopies(ctx, manifest, e.copyLimits)
-	}
-	if err == nil && manifest.FindTrack(segment.TrackOriginal) != nil {
-		manifest.PreviewTimes = nil
 	}
 	if err == nil {
 		p.data.UnreadRanges = recorder.SelectRanges()
@@ -118,14 +111,12 @@ func (p *titleProbe) readContainer() (plain *media.PlainFile, err error) {
 	}
 	if p.tables, err = mp4.ReadTables(packets, fragments); err == nil {
 		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
-		p.chapters, err = p.tables.ReadChapters(container.NewReader(p.source))
-		return p.tables.DescribePlainFile(packets), reader.IgnoreDamage(err)
+		return p.tables.DescribePlainFile(packets), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
 	if p.metadata, err = matroska.ReadMetadata(packets); err == nil {
-		p.chapters, err = p.metadata.ReadChapters(packets)
-		return p.metadata.DescribePlainFile(packets), reader.IgnoreDamage(err)
+		return p.metadata.DescribePlainFile(packets), nil
 	} else if !errors.Is(err, container.ErrUnsupported) {
 		return nil, err
 	}
@@ -212,7 +203,6 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 	if err != nil {
 		return nil, err
 	}
-	bitmapTracks := p.listBitmapTracks()
 	subtitleTracks, err := p.listSubtitleTracks(ctx, file)
 	if err != nil {
 		return nil, err
@@ -222,8 +212,8 @@ func (p *titleProbe) buildManifest(ctx context.Context, file source.File) (*segm
 		return nil, err
 	}
 	manifest := &segment.Manifest{
-		Duration: duration, Tracks: append(tracks, subtitleTracks...), Chapters: p.listChapters(duration),
-		Warnings: p.data.Description.Warnings, SourceBitsPerSecond: p.estimateSourceBitrate(duration), BitmapSubtitles: bitmapTracks,
+		Duration: duration, Tracks: append(tracks, subtitleTracks...),
+		Warnings: p.data.Description.Warnings, SourceBitsPerSecond: p.estimateSourceBitrate(duration),
 	}
 	p.addCosts(manifest)
 	return manifest, nil

@@ -129,7 +129,6 @@ func (p *titleProbe) probePassage(ctx context.Context, ranges container.Passage)
 	if err := classifyDescriptionError(probed.describeSource(ctx)); err != nil {
 		return nil, err
 	}
-	probed.data.Description.BitmapSubtitles = nil // Their warnings stay.
 	manifest, err := probed.buildManifest(ctx, file)
 	if err != nil {
 		return nil, err

@@ -122,5 +122,5 @@ func (p *titleProbe) inspectPackets(ctx context.Context) error {
 	if p.readsEveryPacket {
 		p.facts.AddPacketIndex(&p.data, p.file.Size(), &p.pages)
 	}
-	return p.facts.Complete(ctx, title, p.source, &p.pages)
+	return p.facts.Complete(ctx, title, p.source)
 }

@@ -54,9 +54,6 @@ func (e *Encoder) CompareOutput(ctx context.Context, job encoder.Job, probe *enc
 	if stored.Remux != nil && probed.Remux != nil {
 		stored.Remux.AdoptAddedTracks(job.Manifest, probed.Remux)
 	}
-	if stored.Matroska != nil && probed.Matroska != nil {
-		stored.Matroska.AdoptBitmapTracks(probed.Matroska)
-	}
 	if err := encoder.CompareFields(stored, probed); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func (title *testTitle) reprobeSource(t *testing.T) (encoder.Probe, error) {
 	probe, err := title.encoder.AdoptSettings(title.Manifest).Probe(t.Context(), segment.TitleRef{}, title.file)
 	require.NoError(t, err)
 	err = title.encoder.CompareOutput(t.Context(), title.newJob(segment.TrackManifest, 0, 1), &probe)
-	return probe, cmp.Or(err, encoder.CompareFields(title.Manifest, probe.Manifest.OmitAddedTracks(title.Manifest)))
+	return probe, cmp.Or(err, encoder.CompareFields(title.Manifest, probe.Manifest.OmitAddedCopies(title.Manifest)))
 }
 
 func TestOutputDoesNotDependOnTheSettingsOfTheSecondProbe(t *testing.T) {

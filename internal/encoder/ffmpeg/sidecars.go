@@ -17,7 +17,7 @@ import (
 // minTimecodeOffset is the time before which no file is taken to count from a timecode, unless its title has ended by then.
 const minTimecodeOffset = 10 * time.Minute
 
-// listSidecarTracks returns a track, without its ordinal, for each readable subtitle file, and warns of the others.
+// listSidecarTracks returns a track, without its ordinal, for each readable sidecar, and adds a warning for each other one.
 // It copies the cues into an index page, so that all segments of a title version come from the same text.
 func (p *titleProbe) listSidecarTracks(ctx context.Context, file source.File) (tracks []segment.TrackInfo, err error) {
 	sidecars, err := file.ReadSidecars(ctx)
@@ -40,11 +40,6 @@ func (p *titleProbe) listSidecarTracks(ctx context.Context, file source.File) (t
 		}
 		if err := p.alignCues(sidecar.Name, cues, readTimecode); err != nil {
 			return nil, err
-		} else if isChapterFile(tags) {
-			if p.chapterCues == nil {
-				p.chapterCues = cues
-			}
-			continue
 		}
 		page, err := json.Marshal(cues)
 		if err != nil {

@@ -14,7 +14,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -92,19 +91,9 @@ func (r *titleReader) readNeighbors(timeRange media.TimeRange) (neighbors [][]by
 	return neighbors, err
 }
 
-func (r *titleReader) readLayout(stream *media.Stream) (subtitles.Layout, error) {
-	configuration, err := r.Data.GetIndex().ReadCodecConfiguration(r.LoadPage, stream.Index)
-	videoHeight := cmp.Or(r.Data.Description.Video, &media.Video{Height: 1}).Height
-	return subtitles.ParseLayout(stream.Codec, configuration, videoHeight), reader.IgnoreUnsupported(err)
-}
-
 func (r *titleReader) decodeTextPackets(timeRange media.TimeRange, language string) (cues []subtitles.Cue, err error) {
 	packets, origin := container.NewReader(r.Source), r.Data.Description.Origin
 	excerpt, err := r.Data.GetIndex().FindExcerpt(packets, r.LoadPage, timeRange)
-	if err != nil {
-		return nil, err
-	}
-	layout, err := r.readLayout(timeRange.Stream)
 	if err != nil {
 		return nil, err
 	}
@@ -114,13 +103,8 @@ func (r *titleReader) decodeTextPackets(timeRange media.TimeRange, language stri
 		if end <= timeRange.Start {
 			continue
 		}
-		var addition []byte
-		if timeRange.Stream.Codec == subtitles.CodecText && r.Data.Matroska != nil {
-			addition, err = matroska.ReadBlockAddition(packets, sample)
-			addition = slices.Clone(addition) // The next read can replace it.
-		}
-		packet, payloadErr := excerpt.ReadPayload(packets, sample)
-		if err := cmp.Or(err, payloadErr); err != nil {
+		packet, err := excerpt.ReadPayload(packets, sample)
+		if err != nil {
 			return nil, fmt.Errorf("read the subtitle at %s: %w", start-origin, err)
 		}
 		var neighbors [][]byte
@@ -145,8 +129,7 @@ func (r *titleReader) decodeTextPackets(timeRange media.TimeRange, language stri
 		if err != nil {
 			return nil, problem.Errorf(problem.SourceDamaged, "decode the subtitle at %s: %w", start-origin, err)
 		}
-		settings := layout.ReadSettings(timeRange.Stream.Codec, packet, addition)
-		cues = append(cues, subtitles.Cue{Start: start - origin, End: end - origin, Text: text, Settings: settings})
+		cues = append(cues, subtitles.Cue{Start: start - origin, End: end - origin, Text: text})
 	}
 	return cues, nil
 }

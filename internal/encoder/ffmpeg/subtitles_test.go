@@ -48,26 +48,9 @@ func TestSubtitlesBecomeWebVTT(t *testing.T) {
 		require.Empty(t, title.Manifest.Warnings, name)
 		require.Equal(t, name == "sidecar", len(title.Manifest.Tracks) == 2, name)
 		const secondCue = "00:00:01.500 --> 00:00:03.250\n<i>più</i> &amp; more\nline\n\n"
-		firstTiming := "00:00:00.500 --> 00:00:01.000"
-		if strings.Contains(name, "webvtt") {
-			firstTiming += " line:0"
-		}
-		for index, expected := range []string{firstTiming + "\nfirst\n\n" + secondCue, secondCue, ""} {
+		for index, expected := range []string{"00:00:00.500 --> 00:00:01.000\nfirst\n\n" + secondCue, secondCue, ""} {
 			require.Equal(t, expected, title.encodeCues(t, uint32(index)), name)
 		}
-	}
-}
-
-func TestEmbeddedEventsKeepTheirPositions(t *testing.T) {
-	t.Parallel()
-	videoPath := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=64x64:d=2"))
-	scriptPath := writeTemporaryFile(t, "a.ass", []byte("[Script Info]\nScriptType: v4.00+\nPlayResX: 1000\nPlayResY: 500\n\n"+
-		"[V4+ Styles]\nFormat: Name, Alignment\nStyle: Sign,8\n\n"+
-		"[Events]\nFormat: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n"+
-		"Dialogue: 0,0:00:00.50,0:00:01.00,Sign,,0,0,0,,{\\pos(300,100)}a<script>\n"))
-	for _, options := range []string{"", "--compression 0:zlib"} {
-		title := probeTitle(t, mergeMatroska(t, "%s %s %s", videoPath, options, scriptPath))
-		require.Equal(t, "00:00:00.500 --> 00:00:01.000 line:20.0% position:30.0%\na&lt;script&gt;\n\n", title.encodeCues(t, 0))
 	}
 }
 
@@ -113,12 +96,12 @@ func TestUnreadableSubtitlesAreWarnings(t *testing.T) {
 	t.Parallel()
 	data := generateFile(t, "mkv", "-f lavfi -i color=s=64x64:d=2 -i %s -c:s copy -write_crc32 0",
 		writeTemporaryFile(t, "a.srt", []byte(subRipFile)))
-	title := probeTitle(t, bytes.Replace(data, []byte("S_TEXT/UTF8"), []byte("S_DVBSUB\x00\x00\x00"), 1),
+	title := probeTitle(t, bytes.Replace(data, []byte("S_TEXT/UTF8"), []byte("S_HDMV/PGS\x00"), 1),
 		source.Sidecar{Name: "film.srt", Suffix: ".srt", Data: []byte(subRipFile + "\x92")},
 		source.Sidecar{Suffix: ".default.pt-BR.srt", Data: []byte(subRipFile)})
 	require.Equal(t, []string{"subtitles-0/pt-BR//true"}, describeTracks(title)[1:])
 	require.Len(t, title.Manifest.Warnings, 2)
-	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 (dvb_subtitle) has no track")
+	require.Contains(t, title.Manifest.Warnings[0], "subtitle stream 1 (hdmv_pgs_subtitle) has no track")
 	require.Contains(t, title.Manifest.Warnings[1], `subtitle file "film.srt" has no track: line 9 is not valid UTF-8`)
 }
 

@@ -29,9 +29,6 @@ func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
 		return nil
 	}
 	start := job.Manifest.GetTimeline(job.Manifest.FindTrack(job.Track)).GetStart(job.Segments.Start)
-	if job.Track.Kind() == segment.KindImage {
-		start = segment.GetImageTime(job.Segments.Start)
-	}
 	return data.GetIndex().ListPages(stream.Index, data.Description.Origin+start)
 }
 
@@ -60,7 +57,7 @@ func newTitleReader(
 		}
 		r.probeGap = findProbeGap(ctx, gate.job.File, gate.title, ranges)
 	}
-	if data.Matroska != nil && (job.Track.Kind() != segment.KindVideo || job.Track.IsBurned()) {
+	if data.Matroska != nil && job.Track.Kind() != segment.KindVideo {
 		data.Matroska = new(*data.Matroska) // Remuxes share data.
 		data.Matroska.OnSearchLimit = func(timeRange media.TimeRange) {
 			if timeRange.Kind == segment.KindAudio {

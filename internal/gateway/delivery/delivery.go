@@ -77,7 +77,7 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position, lead tim
 		shouldPublish := len(storedDigests) == 0
 		defer func(startedAt time.Time) {
 			if wait := time.Since(startedAt); shouldPublish && (err == nil || wait > demand.MustDeadline) {
-				o.config.Monitor.Recent.AddRemuxWait(wait)
+				o.config.Monitor.RemuxWaits.AddWait(wait)
 			}
 		}(time.Now())
 		stage.GetTrace(ctx).EnterStage(stage.RemuxDispatch)

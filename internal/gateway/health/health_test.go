@@ -110,13 +110,13 @@ func TestForecastIgnoresRepairs(t *testing.T) {
 
 func TestWaitsExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var recent RecentFigures
-		recent.AddRemuxWait(2 * time.Second)
+		var recent RecentWaits
+		recent.AddWait(2 * time.Second)
 		time.Sleep(20 * time.Second)
-		recent.AddRemuxWait(time.Second)
-		require.Equal(t, 2*time.Second, recent.MergeFigures().RemuxWaits.Max)
+		recent.AddWait(time.Second)
+		require.Equal(t, 2*time.Second, recent.MergeWaits().Max)
 		time.Sleep(20 * time.Second)
-		require.Equal(t, time.Second, recent.MergeFigures().RemuxWaits.Max)
+		require.Equal(t, time.Second, recent.MergeWaits().Max)
 	})
 }
 

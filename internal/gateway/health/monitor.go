@@ -23,8 +23,8 @@ const (
 
 // Monitor finds the faults of one gateway. The zero value is ready, and safe for concurrent use.
 type Monitor struct {
-	// Recent holds what the gateway's viewers have experienced.
-	Recent RecentFigures
+	// RemuxWaits holds the waits for copied segments that were not ready.
+	RemuxWaits RecentWaits
 	// DescribeTokenFault, if set before the first DescribeFault, is token.Verifier.DescribeFault.
 	DescribeTokenFault func() string
 

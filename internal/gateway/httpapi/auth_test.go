@@ -37,7 +37,7 @@ func formatRequest(route route) (url, body string) {
 	url = strings.NewReplacer(
 		"{id}", filmID, "{version}", film.Version.String(), "{track}", "360p", "{file}", "0.m4s", "{session_id}", "s",
 		"{job_id}", jobID, "{key_id}", firstSegmentKeyID,
-	).Replace(route.path) + "?position_s=0&time=0&title=" + filmID
+	).Replace(route.path) + "?position_s=0&title=" + filmID
 	body = map[string]string{
 		http.MethodPut: formatDemand(`"position_s": 0`), http.MethodPost: formatJob(`"kind": "index"`),
 	}[route.method]
@@ -48,7 +48,7 @@ func TestEveryRouteChecksTheToken(t *testing.T) {
 	for _, route := range routes {
 		runTest(t, func(h *harness) {
 			h.publishSegment(0)
-			h.addPreviews()
+			h.addOriginal()
 			url, body := formatRequest(route)
 			playback, operator := h.mintToken(token.Grant{TitleID: filmID}), h.mintToken(token.Grant{IsOperator: true})
 			h.sendRequest(http.MethodPost, "/v1/jobs?token="+operator, formatJob(`"kind": "index"`))
@@ -114,7 +114,7 @@ func TestEveryRouteChecksDirectoriesOfTokensAndPublicOnes(t *testing.T) {
 		for _, publicDirectory := range []string{"films", "film"} {
 			runTest(t, func(h *harness) {
 				h.publishSegment(0)
-				h.addPreviews()
+				h.addOriginal()
 				url, body := formatRequest(route)
 				isForViewers := strings.Contains(route.path, "{") && !strings.HasPrefix(route.path, "/v1/jobs")
 				for text, refusal := range map[string]int{

@@ -66,9 +66,7 @@ type call struct {
 	timeout   time.Duration
 	// heldAt is zero unless the request has waited for a segment to become ready.
 	heldAt time.Time
-	// segmentKey is the segment that the path names, demandedKey what the call has demanded last. Each can be zero.
-	segmentKey, demandedKey segment.Key
-	trace                   stage.Trace
+	trace  stage.Trace
 	// retryDelay is the time for which the response tells a session to wait for admission.
 	retryDelay time.Duration
 	// releaseDemand ends the demand of a held request.

@@ -22,12 +22,9 @@ import (
 var (
 	cachePublicly  = []string{"public, max-age=31536000, immutable"}
 	cachePrivately = []string{"private, max-age=31536000, immutable"}
-	// cacheBriefly is for an image whose URL names no version.
-	cacheBriefly = []string{"private, max-age=60"}
-	acceptRanges = []string{"bytes"}
-	contentTypes = [...][]string{
+	acceptRanges   = []string{"bytes"}
+	contentTypes   = [...][]string{
 		segment.KindVideo: {"video/mp4"}, segment.KindAudio: {"audio/mp4"}, segment.KindSubtitles: {"text/vtt; charset=utf-8"},
-		segment.KindImage: {"image/jpeg"},
 	}
 )
 
@@ -91,9 +88,7 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges
 	header["Etag"], header["Repr-Digest"] = object.ETag, object.ReprDigest
 	header["Cache-Control"] = cachePublicly
-	if c.request.PathValue("version") == "" {
-		header["Cache-Control"] = cacheBriefly
-	} else if c.deliveryKey == nil && (object.IsSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID)) {
+	if c.deliveryKey == nil && (object.IsSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID)) {
 		header["Cache-Control"] = cachePrivately
 	}
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {

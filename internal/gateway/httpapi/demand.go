@@ -41,11 +41,7 @@ func (s *server) putDemand(c *call) error {
 	if retryDelay, isStarted := s.Sessions.StartSession(c.session); !isStarted {
 		return s.deferStatement(c, retryDelay)
 	}
-	if c.trace.EnterStage(stage.Title); document.Experience != nil {
-		s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
-			s.statedExperience.AddExperience(v.ObserveReport(now, document.Experience))
-		})
-	}
+	c.trace.EnterStage(stage.Title)
 	title, manifest, err := s.resolvePlayableVersion(c)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
 		return err
@@ -156,23 +152,6 @@ func validateDemand(document *client.Demand) error {
 		return problem.Errorf(codeInvalidDemand, "rate is %g, expected 0 to %d", document.Rate, maxStatedRate)
 	case len(document.Windows) > maxWindowCount:
 		return problem.Errorf(codeInvalidDemand, "windows has %d elements, expected at most %d", len(document.Windows), maxWindowCount)
-	case document.Experience != nil:
-		return validateExperience(document.Experience)
-	}
-	return nil
-}
-
-func validateExperience(report *client.Experience) error {
-	figures := append([]float64{report.StartupSeconds, float64(report.StallCount), report.StallSeconds, report.PlaySeconds},
-		report.SeekSeconds...)
-	switch {
-	case report.Number == 0:
-		return problem.Errorf(codeInvalidDemand, "experience.number is missing or 0, expected at least 1")
-	case len(report.SeekSeconds) > client.MaxReportedSeekCount:
-		return problem.Errorf(codeInvalidDemand,
-			"experience.seeks_s has %d elements, expected at most %d", len(report.SeekSeconds), client.MaxReportedSeekCount)
-	case slices.Min(figures) < 0:
-		return problem.Errorf(codeInvalidDemand, "experience has the value %g, expected at least 0", slices.Min(figures))
 	}
 	return nil
 }

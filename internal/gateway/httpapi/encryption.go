@@ -41,7 +41,7 @@ func newCiphertextCache() *otter.Cache[ciphertextID, *storeview.Object] {
 
 // selectKeyID returns the segment key that a new playlist of track names, or "" if its segments are not encrypted.
 func (s *server) selectKeyID(track segment.Track) string {
-	if s.DeliveryKeys == nil || track.Kind() != segment.KindVideo && track.Kind() != segment.KindAudio {
+	if s.DeliveryKeys == nil || track.Kind() == segment.KindSubtitles {
 		return ""
 	}
 	return s.DeliveryKeys.GetActiveID()

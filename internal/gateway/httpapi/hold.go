@@ -71,7 +71,7 @@ func (s *server) useViewer(c *call, use func(now time.Duration, v *viewer.Viewer
 
 // holdRequest makes the call demand for key and the extraCount segments after it, instead of what it waited for before.
 func (s *server) holdRequest(c *call, title viewer.Title, key segment.Key, extraCount uint32) (err error) {
-	if c.demandedKey = key; c.releaseDemand != nil {
+	if c.releaseDemand != nil {
 		c.releaseDemand(sessions.Answered)
 	}
 	if c.releaseDemand, err = s.Sessions.HoldRequest(c.session, title, key, extraCount); err != nil {

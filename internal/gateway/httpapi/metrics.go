@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/problem"
 )
@@ -27,8 +26,6 @@ type counters struct {
 func (s *server) registerMetrics() {
 	factory := promauto.With(s.Metrics)
 	s.Metrics.MustRegister(s.View.Stages)
-	s.statedExperience = health.NewExperienceMetrics(s.Metrics, "demand", &s.Monitor.Recent)
-	s.hintedExperience = health.NewExperienceMetrics(s.Metrics, "cmcd", &s.Monitor.Recent)
 	addCounter := func(name, help string, labels prometheus.Labels, load func() int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels},
 			func() float64 { return float64(load()) })

@@ -18,20 +18,19 @@ func computeOfferEnd(manifest *segment.Manifest, position time.Duration) time.Du
 func (s *server) findOffer(
 	title segment.TitleRef, manifest *segment.Manifest, stated segment.Track, position time.Duration,
 ) *client.Offer {
-	manifest = manifest.SelectBitmap(stated.GetBitmapIndex())
 	// A client that can decode another original has had it from the start.
 	if original := manifest.FindTrack(segment.TrackOriginal); original != nil && !original.NeedsFallback() {
 		return &client.Offer{Rendition: segment.TrackOriginal.String(), Reason: client.OfferOriginal}
 	}
 	stated = stated.ToEncoded()
-	cheaperCount := min(stated.ToUnburned().Ordinal(), s.Schedulers.GetBackpressure(title.TitleHash).FittingRenditionCount)
+	cheaperCount := min(stated.Ordinal(), s.Schedulers.GetBackpressure(title.TitleHash).FittingRenditionCount)
 	var cheaper *client.Offer
 	for _, info := range slices.Backward(manifest.Tracks) {
 		switch {
 		case info.Track.Kind() != segment.KindVideo || info.Track == stated:
 		case s.findReadyEnd(title, manifest, &info, position) >= computeOfferEnd(manifest, position):
 			return &client.Offer{Rendition: info.Track.String(), Reason: client.OfferReady}
-		case cheaper == nil && info.Track.ToUnburned().Ordinal() < cheaperCount:
+		case cheaper == nil && info.Track.Ordinal() < cheaperCount:
 			cheaper = &client.Offer{Rendition: info.Track.String(), Reason: client.OfferCheaper}
 		}
 	}

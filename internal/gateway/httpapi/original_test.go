@@ -54,7 +54,7 @@ func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _
 }
 
 // addOriginal gives film an original with segments of 9 s, and a copy of its default audio.
-func (h *harness) addOriginal(edits ...func(*segment.Manifest)) {
+func (h *harness) addOriginal() {
 	manifest, video := *filmManifest, segment.TrackInfo{Track: segment.TrackOriginal}
 	for start := time.Duration(0); start < manifest.Duration; start += 9 * time.Second {
 		video.Starts = append(video.Starts, start)
@@ -63,9 +63,6 @@ func (h *harness) addOriginal(edits ...func(*segment.Manifest)) {
 	manifest.Tracks[0].FrameRate = segment.FrameRate{Frames: 25, Seconds: 1}
 	manifest.Original = segment.Original{
 		Tracks: []segment.TrackInfo{video, {Track: audioTrack.ToCopied()}}, HasAlignedRenditions: true,
-	}
-	for _, edit := range edits {
-		edit(&manifest)
 	}
 	h.publishManifest(film, &manifest, false)
 }

@@ -38,39 +38,13 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
 	}
-	bitmapIndex, err := selectBitmap(c, manifest.Manifest, selection)
-	if err != nil {
-		return err
-	}
-	manifest.Manifest = s.Titles.AddMeasuredBitrates(c.getContext(), title, manifest.SelectBitmap(bitmapIndex))
 	mayNotPlay := (manifest.Original.IsRotated || manifest.Original.HasOverlaps) && isApplePlayer(c.request.UserAgent())
 	if selection != playlist.SelectOriginal && (mayNotPlay || !s.originals.CanOffer(title, manifest)) {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)
-	epoch, query := s.View.GetLineage().GetLatest(), s.formatChildQuery(c)
-	return cmp.Or(playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, bounds, title.Version, epoch, query),
-		playlist.WriteImageStream(c.writer, manifest.Manifest, title.Version.FormatInEpoch(epoch), query))
-}
-
-// selectBitmap returns the index in manifest.BitmapSubtitles that the parameter burn selects, or -1.
-func selectBitmap(c *call, manifest *segment.Manifest, selection playlist.Selection) (int, error) {
-	name := c.query.Get("burn")
-	switch {
-	case name == "off", name == "" && selection == playlist.SelectOriginal:
-		return -1, nil
-	case name == "":
-		return manifest.FindDefaultBitmap(), nil
-	case selection == playlist.SelectOriginal:
-		return -1, problem.Errorf(codeInvalidRequest, "burn is %.40q, expected off, because the original is not encoded", name)
-	}
-	for index := range manifest.BitmapSubtitles {
-		if segment.FormatBitmapName(index) == name {
-			return index, nil
-		}
-	}
-	return -1, problem.Errorf(codeTrackNotFound,
-		"burn is %.40q, expected off or a name in the bitmap_subtitle_tracks of title %q", name, c.titleID)
+	return playlist.WriteMultivariant(c.writer, manifest.Manifest, selection, bounds, title.Version,
+		s.View.GetLineage().GetLatest(), s.formatChildQuery(c))
 }
 
 // isApplePlayer reports whether userAgent is AVPlayer or WebKit, whose HLS is reported to ignore the matrix of a track.
@@ -89,7 +63,7 @@ func isMediaElement(header http.Header) bool {
 		strings.HasSuffix(header.Get("Accept-Encoding"), "*;q=0")
 }
 
-func parseBounds(query url.Values, header http.Header) (bounds playlist.Bounds, err error) {
+func parseBounds(query url.Values, header http.Header) (bounds playlist.Bounds, _ error) {
 	bounds.CannotAdapt = nonAdaptivePlayers.MatchString(header.Get("User-Agent")) || isMediaElement(header)
 	if text := query.Get("audio"); text != "" && text != "original" {
 		return bounds, problem.Errorf(codeInvalidRequest, "audio is %.40q, expected original", text)
@@ -104,24 +78,17 @@ func parseBounds(query url.Values, header http.Header) (bounds playlist.Bounds, 
 	for name, height := range map[string]*int{
 		"min_height": &bounds.Min, "max_height": &bounds.Max, "first_height": &bounds.First,
 	} {
-		if *height, err = parseHeight(query, name); err != nil {
-			return bounds, err
+		if text := query.Get(name); text != "" {
+			value, err := strconv.ParseUint(strings.TrimSuffix(strings.ToLower(text), "p"), 10, 16)
+			if *height = int(value); err != nil || value == 0 {
+				return bounds, problem.Errorf(codeInvalidRequest, "%s is %.40q, expected a height such as 720 or 720p", name, text)
+			}
 		}
 	}
 	if bounds.Max > 0 && bounds.Min > bounds.Max {
 		return bounds, problem.Errorf(codeInvalidRequest, "min_height is %d, expected at most max_height %d", bounds.Min, bounds.Max)
 	}
 	return bounds, nil
-}
-
-// parseHeight returns 0 if query lacks the parameter name.
-func parseHeight(query url.Values, name string) (int, error) {
-	text := query.Get(name)
-	value, err := strconv.ParseUint(strings.TrimSuffix(strings.ToLower(text), "p"), 10, 16)
-	if text != "" && (err != nil || value == 0) {
-		return 0, problem.Errorf(codeInvalidRequest, "%s is %.40q, expected a height such as 720 or 720p", name, text)
-	}
-	return int(value), nil
 }
 
 func (s *server) getMediaPlaylist(c *call) error {
@@ -136,13 +103,9 @@ func (s *server) getMediaPlaylist(c *call) error {
 	if err != nil {
 		return err
 	}
-	setPlaylistHeaders(c)
-	if key.Track.Kind() == segment.KindImage {
-		c.session.Name = "" // All viewers get the same URLs.
-		return playlist.WriteImages(c.writer, manifest.Manifest, track, s.formatChildQuery(c))
-	}
 	s.observePlaylist(c)
 	s.observeSubtitleRequest(c, key)
+	setPlaylistHeaders(c)
 	return playlist.WriteMedia(c.writer, manifest.Manifest, track, s.selectKeyID(key.Track), s.formatChildQuery(c))
 }
 

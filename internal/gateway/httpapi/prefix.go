@@ -37,15 +37,12 @@ func parsePathPrefix(header http.Header) (prefix string, _ error) {
 
 // addPathPrefix puts prefix before every URL of title.
 func addPathPrefix(title *client.Title, prefix string) {
-	urls := []*string{&title.PlaylistURL, &title.PosterURL, &title.ThumbnailURLTemplate, &title.StoryboardURL, &title.ChaptersURL}
+	urls := []*string{&title.PlaylistURL}
 	addTrack := func(track *client.Track) { urls = append(urls, &track.SegmentURLTemplate, &track.InitURL) }
 	trackLists := [][]client.Track{title.Renditions, title.AudioTracks, title.SubtitleTracks}
 	if original := title.Original; original != nil {
 		urls, trackLists = append(urls, &original.PlaylistURL), append(trackLists, original.AudioTracks)
 		addTrack(&original.Track)
-	}
-	for _, bitmap := range title.BitmapSubtitleTracks {
-		trackLists = append(trackLists, bitmap.Renditions)
 	}
 	for _, tracks := range trackLists {
 		for index := range tracks {

@@ -22,19 +22,11 @@ import (
 // observeSegmentRequest returns the key that the URL names, and reports the request to its session.
 func (s *server) observeSegmentRequest(c *call) (segment.Key, error) {
 	key, err := s.parseSegmentPath(c)
-	if key.Track.Kind() == segment.KindImage {
-		return key, err
-	}
 	hint := readHint(c)
 	if err := cmp.Or(err, c.selectSession(cmp.Or(c.query.Get("session"), hint.SessionID))); err != nil {
 		return key, err
 	}
 	s.observeSubtitleRequest(c, key)
-	if hint.HasBufferLength {
-		s.useViewer(c, func(now time.Duration, v *viewer.Viewer) {
-			s.hintedExperience.AddExperience(v.ObserveHint(now, key, hint))
-		})
-	}
 	if key.Track.IsCopied() {
 		s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(now, c.titleID, key) })
 	} else if !key.Track.IsAligned() {
@@ -47,10 +39,7 @@ func (s *server) getSegment(c *call) error {
 	key, err := s.observeSegmentRequest(c)
 	if err != nil {
 		return err
-	} else if key.Track.Kind() == segment.KindImage {
-		return s.serveImage(c, key)
 	}
-	c.segmentKey = key
 	if err := s.requireStartedSession(c); err != nil {
 		return err
 	}
@@ -107,11 +96,7 @@ func (s *server) parseSegmentPath(c *call) (segment.Key, error) {
 	file, extension := c.request.PathValue("file"), playlist.GetSegmentExtension(key.Track)
 	digits, hasExtension := strings.CutSuffix(file, extension)
 	digits, keyID, isEncrypted := strings.Cut(digits, ".")
-	indexBits := 28
-	if key.Track.Kind() == segment.KindImage {
-		indexBits = 30 // The longest title has 6e8 milliseconds.
-	}
-	index, err := strconv.ParseUint(digits, 10, indexBits)
+	index, err := strconv.ParseUint(digits, 10, 28)
 	if err != nil || !hasExtension {
 		return key, problem.Errorf(codeSegmentNotFound, "%.40q is not the index of a segment followed by %s", file, extension)
 	}

@@ -82,8 +82,6 @@ type Config struct {
 	Forecast *health.DiskForecast
 	// AccessLog is nil if requests are not logged.
 	AccessLog *slog.Logger
-	// LateThreshold is the duration above which a request for a title is logged. Zero selects demand.MustDeadline.
-	LateThreshold time.Duration
 	// TrustedProxies holds the addresses whose X-Forwarded-For header names the client.
 	TrustedProxies []netip.Prefix
 	// Tokens is nil if every request is allowed.
@@ -96,11 +94,9 @@ type Config struct {
 
 type server struct {
 	Config
-	ciphertexts                        *otter.Cache[ciphertextID, *storeview.Object]
-	counters                           counters
-	originals                          *delivery.Originals
-	lateSegments, lateRequests         *lateLog
-	statedExperience, hintedExperience *health.ExperienceMetrics
+	ciphertexts *otter.Cache[ciphertextID, *storeview.Object]
+	counters    counters
+	originals   *delivery.Originals
 }
 
 // access is the token that a route requires.
@@ -130,10 +126,6 @@ var routes = []route{
 	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectAll), accessTitle, (*server).getMultivariantPlaylist, false},
 	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectOriginal), accessTitle, (*server).getMultivariantPlaylist, false},
 	{http.MethodGet, "/v1/titles/{id}/" + string(playlist.SelectEncoded), accessTitle, (*server).getMultivariantPlaylist, false},
-	{http.MethodGet, "/v1/titles/{id}/" + posterName, accessTitle, (*server).getPoster, false},
-	{http.MethodGet, "/v1/titles/{id}/" + thumbnailName, accessTitle, (*server).getThumbnail, false},
-	{http.MethodGet, "/v1/titles/{id}/" + storyboardName, accessTitle, (*server).getStoryboard, true},
-	{http.MethodGet, "/v1/titles/{id}/" + chaptersName, accessTitle, (*server).getChapters, true},
 	{http.MethodGet, trackPath + playlist.FileName, accessTitle, (*server).getMediaPlaylist, true},
 	{http.MethodGet, trackPath + playlist.InitFileName, accessTitle, (*server).getInitSegment, false},
 	{http.MethodGet, trackPath + playlist.KeyDirectory + "{key_id}", accessTitle, (*server).getDeliveryKey, false},
@@ -152,7 +144,6 @@ var routes = []route{
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
 		Config: config, ciphertexts: newCiphertextCache(),
-		lateSegments: newLateLog("late segment"), lateRequests: newLateLog("late request"),
 		originals: delivery.NewOriginals(delivery.Config{
 			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
 			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand, Meter: &config.Sessions.Remuxes,

@@ -23,7 +23,7 @@ func TestViewersOfOriginalsAreCounted(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(h, map[string]int{filmID: 1}, h.Sessions.CountOriginalViewers())
 		require.Zero(h, h.Sessions.CountWatchSeconds())
-		require.Equal(h, time.Second, h.Monitor.Recent.MergeFigures().RemuxWaits.Max)
+		require.Equal(h, time.Second, h.Monitor.RemuxWaits.MergeWaits().Max)
 
 		h.putDemand(`"rendition": "original", "position_s": 0`)
 		h.sendGet(formatFilmURL("original/5.m4s?session=stock"))

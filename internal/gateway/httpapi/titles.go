@@ -111,14 +111,6 @@ func (s *server) getTitle(c *call) error {
 	if document.IsIndexed, err = s.isIndexed(c, title); err != nil {
 		return err
 	}
-	for index, bitmap := range playlist.NameTracks(manifest.BitmapSubtitles) {
-		document.BitmapSubtitleTracks = append(document.BitmapSubtitleTracks, client.BitmapSubtitleTrack{
-			Name: segment.FormatBitmapName(index), DisplayName: bitmap.Name, Language: bitmap.Language,
-			IsDefault: bitmap.IsDefault, IsForced: bitmap.Roles.IsForced,
-			Renditions: s.describeTracks(title, manifest.SelectBitmap(index), segment.KindVideo),
-		})
-	}
-	describePreviews(&document, manifest.Manifest)
 	addPathPrefix(&document, prefix)
 	return c.writeJSON(document)
 }

@@ -32,17 +32,9 @@ func FindDefaultAudio(manifest *segment.Manifest) *segment.TrackInfo {
 // ListAlternatives returns the tracks of one kind in playlist order. Players
 // take the first track, or the first in the viewer's language, whatever its attributes.
 func ListAlternatives(manifest *segment.Manifest, kind segment.TrackKind) []Alternative {
-	alternatives := NameTracks(filterTracks(manifest, kind))
-	slices.SortStableFunc(alternatives, func(a, b Alternative) int {
-		return cmp.Compare(rankTrack(&a.TrackInfo), rankTrack(&b.TrackInfo))
-	})
-	return alternatives
-}
-
-// NameTracks gives each of tracks a distinct name.
-func NameTracks(tracks []segment.TrackInfo) (alternatives []Alternative) {
+	var alternatives []Alternative
 	isNameUsed := map[string]bool{}
-	for _, track := range tracks {
+	for _, track := range filterTracks(manifest, kind) {
 		baseName := formatTrackName(&track)
 		name := baseName
 		for number := 2; isNameUsed[name]; number++ {
@@ -51,6 +43,9 @@ func NameTracks(tracks []segment.TrackInfo) (alternatives []Alternative) {
 		isNameUsed[name] = true
 		alternatives = append(alternatives, Alternative{TrackInfo: track, Name: name})
 	}
+	slices.SortStableFunc(alternatives, func(a, b Alternative) int {
+		return cmp.Compare(rankTrack(&a.TrackInfo), rankTrack(&b.TrackInfo))
+	})
 	return alternatives
 }
 
@@ -133,7 +128,9 @@ func writeGroup(output io.Writer, mediaType, groupID string, tracks []Alternativ
 
 // formatSelector returns the attributes that a player compares with the viewer's preferences.
 func formatSelector(track *segment.TrackInfo) (attributes string) {
-	attributes = `,LANGUAGE="` + cmp.Or(sanitizeText(track.Language), "und") + `"` // Apple requires one, even if undetermined.
+	if language := sanitizeText(track.Language); language != "" {
+		attributes += `,LANGUAGE="` + language + `"`
+	}
 	isSubtitles := track.Track.Kind() == segment.KindSubtitles
 	if track.Roles.IsForced && isSubtitles {
 		attributes += ",FORCED=YES"

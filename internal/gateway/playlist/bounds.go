@@ -47,17 +47,11 @@ func (b Bounds) risksSlowSeeks(manifest *segment.Manifest, original *segment.Tra
 }
 
 // computeHeight returns the height of the smallest 16:9 box that holds a variant, in either orientation.
-// A rendition has the height of its ladder step, unless it lies between two.
 func computeHeight(variant *segment.TrackInfo) int {
-	height := max(min(variant.Width, variant.Height), max(variant.Width, variant.Height)*9/16)
-	if variant.Track.IsCopied() {
-		return height
+	if !variant.Track.IsCopied() {
+		return segment.Renditions[variant.Track.ToEncoded().Ordinal()].Height
 	}
-	step := segment.Renditions[variant.Track.ToEncoded().ToUnburned().Ordinal()]
-	if height > segment.Renditions[0].Height && float64(height)*segment.SizeTolerance < float64(step.Height) {
-		return height
-	}
-	return step.Height
+	return max(min(variant.Width, variant.Height), max(variant.Width, variant.Height)*9/16)
 }
 
 // listBoundedVariants is listVariants within bounds. If no variant lies within them,

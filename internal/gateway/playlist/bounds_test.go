@@ -178,12 +178,3 @@ func TestStepDownFromALongGOPOriginalNeedsOneEncodeForASeek(t *testing.T) {
 	encodeCount := int(manifest.GetTimeline(manifest.FindTrack(fallback.Track)).FindLongestDuration() / segment.Duration)
 	knownbug.ExpectExcess(t, "the number of encodes in the first fallback segment", encodeCount, 1, 5)
 }
-
-func TestRenditionBetweenTwoStepsIsBoundedByItsOwnHeight(t *testing.T) {
-	for expected, variant := range map[int]segment.TrackInfo{
-		576:  {Track: segment.Track720p.ToBurned(3), Width: 1024, Height: 576},
-		1080: {Track: segment.Track1080p, Width: 1916, Height: 1076}, 360: {Track: segment.Track360p, Width: 320, Height: 180},
-	} {
-		require.Equal(t, expected, computeHeight(&variant))
-	}
-}

@@ -4,7 +4,6 @@ import "github.com/dimora/playhead/internal/segment"
 
 // ListDefaultEncodes returns the encoded tracks from which the default playlist is served, also to a player that cannot adapt.
 func ListDefaultEncodes(manifest *segment.Manifest) (tracks []segment.Track) {
-	manifest = manifest.SelectBitmap(manifest.FindDefaultBitmap())
 	isListed := map[segment.Track]bool{}
 	for _, bounds := range []Bounds{{}, {CannotAdapt: true}} {
 		variants := listBoundedVariants(manifest, SelectDefault, bounds)

@@ -35,14 +35,10 @@ const (
 
 // GetSegmentExtension returns what follows the index in the file name of a segment of track.
 func GetSegmentExtension(track segment.Track) string {
-	switch track.Kind() {
-	case segment.KindSubtitles:
+	if track.Kind() == segment.KindSubtitles {
 		return ".vtt"
-	case segment.KindImage:
-		return ".jpg"
-	default:
-		return ".m4s"
 	}
+	return ".m4s"
 }
 
 func filterTracks(manifest *segment.Manifest, kind segment.TrackKind) []segment.TrackInfo {
@@ -73,8 +69,7 @@ func WriteMultivariant(
 	attributes := make([]string, len(audioGroups))
 	for index, group := range audioGroups {
 		for _, track := range group.tracks {
-			declared := computeDeclaredBitrate(&track.TrackInfo, nil)
-			audioPeak, audioAverage = max(audioPeak, declared.Peak), max(audioAverage, declared.Average)
+			audioPeak, audioAverage = max(audioPeak, computePeakBitrate(&track.TrackInfo)), max(audioAverage, track.BitsPerSecond)
 		}
 		if len(group.tracks) > 1 || len(group.tracks) == 1 && len(variants) > 0 {
 			attributes[index] = writeGroup(output, "AUDIO", group.id, group.tracks, formatURI)
@@ -89,9 +84,8 @@ func WriteMultivariant(
 	}
 	for index, group := range audioGroups {
 		for _, variant := range variants {
-			declared := computeDeclaredBitrate(&variant, variants)
 			fmt.Fprintf(output, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
-				declared.Peak+audioPeak, declared.Average+audioAverage)
+				computePeakBitrate(&variant)+audioPeak, variant.BitsPerSecond+audioAverage)
 			if codecs := strings.Trim(variant.Codec+","+group.getCodec(), ","); codecs != "" {
 				fmt.Fprintf(output, `,CODECS="%s"`, sanitizeText(codecs))
 			}

@@ -40,8 +40,7 @@ func TestMultivariantListsEveryTrackWithTheDefaultFirst(t *testing.T) {
 		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="Italian 2",LANGUAGE="it",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",`+
 		`URI="V/audio-1/playlist.m3u8?q"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="Italian",LANGUAGE="it",CHANNELS="2",URI="V/audio-0/playlist.m3u8?q"
-#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="Subtitles",LANGUAGE="und",`+
-		`AUTOSELECT=YES,URI="V/subtitles-0/playlist.m3u8?q"
+#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="Subtitles",AUTOSELECT=YES,URI="V/subtitles-0/playlist.m3u8?q"
 #EXT-X-STREAM-INF:BANDWIDTH=1952,AVERAGE-BANDWIDTH=928,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=29.970,`+
 		`CLOSED-CAPTIONS=NONE,AUDIO="audio",SUBTITLES="subtitles"
 V/360p/playlist.m3u8?q
@@ -152,19 +151,4 @@ func TestOriginalDeclaresItsOwnBitRateAndThatOfItsLargestAudio(t *testing.T) {
 		require.NoError(t, WriteMultivariant(&output, manifest, selection, Bounds{}, 10, 0, ""))
 		require.Regexp(t, `:BANDWIDTH=730000,AVERAGE-BANDWIDTH=630000,.*\n\w+/original/`, output.String())
 	}
-}
-
-func TestCompleteRenditionDeclaresItsMeasuredBitRatesAboveThoseOfSmallerOnes(t *testing.T) {
-	manifest := newLadderManifest()
-	manifest.Duration = 4500 * time.Millisecond
-	manifest.Tracks[1].FrameRate = segment.FrameRate{Frames: 30, Seconds: 1}
-	sizes := []int{25_000, 0, 24_000}
-	getSize := func(index uint32) int { return sizes[index] }
-	require.Zero(t, MeasureBitrate(manifest, &manifest.Tracks[1], getSize))
-	sizes[1] = 50_000
-	manifest.Tracks[1].Measured = MeasureBitrate(manifest, &manifest.Tracks[1], getSize)
-	var output strings.Builder
-	require.NoError(t, WriteMultivariant(&output, manifest, SelectEncoded, Bounds{}, 10, 0, ""))
-	require.Regexp(t, `:BANDWIDTH=200001,AVERAGE-BANDWIDTH=176000,.*\n\w+/720p/`, output.String())
-	require.Regexp(t, `:BANDWIDTH=200000,AVERAGE-BANDWIDTH=175999,.*\n\w+/360p/`, output.String())
 }

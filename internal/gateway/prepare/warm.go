@@ -124,11 +124,6 @@ func selectTracks(renditions []string, manifest *segment.Manifest, isLenient boo
 			return nil, fmt.Errorf("rendition %q is not one of %v", name, available)
 		}
 	}
-	for _, track := range tracks {
-		if index := manifest.FindDefaultBitmap(); index >= 0 && track.Kind() == segment.KindVideo {
-			tracks = append(tracks, track.ToBurned(index))
-		}
-	}
 	slices.Sort(tracks)
 	return slices.Compact(tracks), nil
 }

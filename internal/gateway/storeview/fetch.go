@@ -129,7 +129,6 @@ func (t *Title) awaitFetch(ctx context.Context, id fetchID, load func(context.Co
 }
 
 func (f *sharedFetch) waitForResult(ctx context.Context) (*Object, error) {
-	stage.GetTrace(ctx).AddFetch(&f.trace)
 	select {
 	case <-f.done:
 		return f.object, f.err
@@ -189,7 +188,7 @@ func (t *Title) removeFetchLocked(key fetchID, fetch *sharedFetch) {
 func (t *Title) runFetch(ctx context.Context, key fetchID, fetch *sharedFetch, load loadFunc) {
 	fetch.object, fetch.err = load(stage.WithTrace(ctx, &fetch.trace), fetch)
 	fetch.trace.EnterStage(stage.None)
-	if kind := key.Track.ListMembers()[0].Kind(); kind != segment.KindMetadata && kind != segment.KindImage {
+	if key.Track.ListMembers()[0].Kind() != segment.KindMetadata {
 		t.view.Stages.ObserveTimes(fetch.trace.GetTimes())
 	}
 	t.mutex.Lock()

@@ -91,12 +91,11 @@ func (r *Resolver) FindRemovedSubtitleTrack(
 	return manifest, nil
 }
 
-// ReplaceSubtitles returns m with the subtitle tracks, chapters and warnings of replacement, the manifest of version.
+// ReplaceSubtitles returns m with the subtitle tracks and the warnings of replacement, the manifest of version.
 func (m Manifest) ReplaceSubtitles(version segment.TitleRef, replacement Manifest) Manifest {
 	isSubtitles := func(track segment.TrackInfo) bool { return track.Track.Kind() == segment.KindSubtitles }
 	m.Manifest, m.SubtitleVersion = new(*m.Manifest), &version
 	m.Tracks, m.Warnings = slices.DeleteFunc(slices.Clone(m.Tracks), isSubtitles), replacement.Warnings
-	m.Chapters = replacement.Chapters
 	for _, track := range replacement.Tracks {
 		if track.Version = version.Version; isSubtitles(track) {
 			m.Tracks = append(m.Tracks, track)

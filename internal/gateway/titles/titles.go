@@ -38,7 +38,6 @@ type Resolver struct {
 	describer   source.Describer
 	manifests   *otter.Cache[sourcestate.ObjectKey, Manifest]
 	upgrades    *otter.Cache[segment.Key, upgradeAttempt]
-	bitrates    *otter.Cache[sourcestate.ObjectKey, *bitrateRecord]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 }
@@ -47,7 +46,6 @@ type Resolver struct {
 func NewResolver(config sourcestate.Config) *Resolver {
 	r := &Resolver{
 		config: config, upgrades: newUpgradeCache(),
-		bitrates: otter.Must(&otter.Options[sourcestate.ObjectKey, *bitrateRecord]{MaximumSize: maxBitrateRecords}),
 		manifests: otter.Must(&otter.Options[sourcestate.ObjectKey, Manifest]{
 			MaximumWeight: manifestCacheBytes,
 			Weigher:       func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },

@@ -18,10 +18,6 @@ type Hint struct {
 	// Rate is the playback rate. Zero is a pause.
 	Rate    float64
 	HasRate bool
-	// IsStarting means that the player waits to start or resume, HasStalled that its buffer has run out since its last request.
-	IsStarting, HasStalled bool
-	// StartDelay is the start-up time, which a player of version 2 reports once.
-	StartDelay time.Duration
 	// SessionID is the player's own name for the playback.
 	SessionID string
 }
@@ -41,20 +37,16 @@ func ParseCMCD(list string) Hint {
 			hint.BufferLength, hint.HasBufferLength = parseMilliseconds(value)
 		case "dl":
 			deadline, hasDeadline = parseMilliseconds(value)
-		case "su":
-			hint.IsStarting = value == "" || value == "?1"
-		case "bs":
-			hint.HasStalled = value == "" || value == "?1"
-		case "msd":
-			hint.StartDelay, _ = parseMilliseconds(value)
+		case "su", "bs":
+			// A start or a stall means an empty buffer, unless a length is given.
+			hasDeadline = hasDeadline || value == "" || value == "?1"
 		case "pr":
 			hint.Rate, hint.HasRate = parseNumber(value)
 		case "sid":
 			hint.SessionID = strings.Trim(value, `"`)
 		}
 	}
-	// A start or a stall means an empty buffer, unless a length is given.
-	if (hasDeadline || hint.IsStarting || hint.HasStalled) && !hint.HasBufferLength {
+	if hasDeadline && !hint.HasBufferLength {
 		hint.BufferLength, hint.HasBufferLength = scaleDuration(deadline, min(cmp.Or(hint.Rate, 1), MaxRate)), true
 	}
 	return hint

@@ -14,10 +14,9 @@ var hintByCMCD = map[string]Hint{
 	`br=3000,ot=v,bl=-1,pr=NaN`: {},
 	`bl=1e99,su=?0`:             {},
 	`cid="a\",bl=5",sid="x,y"`:  {SessionID: "x,y"},
-	`su`:                        {HasBufferLength: true, IsStarting: true},
-	`bl=21300, bs`:              {BufferLength: 21300 * time.Millisecond, HasBufferLength: true, HasStalled: true},
+	`su`:                        {HasBufferLength: true},
+	`bl=21300, bs`:              {BufferLength: 21300 * time.Millisecond, HasBufferLength: true},
 	`bl=(2100;v 3200;a),v=2`:    {BufferLength: 2100 * time.Millisecond, HasBufferLength: true},
-	`msd=750`:                   {StartDelay: 750 * time.Millisecond},
 	`dl=5000,pr=2`:              {BufferLength: 10 * time.Second, HasBufferLength: true, Rate: 2, HasRate: true},
 }
 

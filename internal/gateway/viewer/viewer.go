@@ -51,7 +51,7 @@ type Title struct {
 }
 
 func (t *Title) lacksTrack(key segment.Key) bool {
-	return t.tracks != nil && t.TitleVersion == key.Title && !slices.Contains(t.tracks, key.Track.ToUnburned())
+	return t.tracks != nil && t.TitleVersion == key.Title && !slices.Contains(t.tracks, key.Track)
 }
 
 // NewTitle returns the Title of a probed version.
@@ -91,8 +91,6 @@ type Viewer struct {
 	// copiedTitleID is the title of the latest request for a copied segment. It counts as watched until copiedExpiresAt.
 	copiedTitleID   string
 	copiedExpiresAt time.Duration
-
-	experience experienceMeter
 
 	videoMeter, audioMeter                 throughputMeter
 	hasFetchedPlaylist, hasReceivedSegment bool

@@ -31,7 +31,7 @@ type CopyIndex interface {
 	// ListExtents iterates over the packets of the video stream, in decoding order, without reading the source.
 	ListExtents(pages Pages, stream *media.Stream, sourceSize int64) iter.Seq[Extent]
 	// ReadCodecConfiguration returns the decoder configuration record of a stream, such as an AudioSpecificConfig.
-	// It fails with ErrUnsupported if the packets of audio or video are compressed or encrypted.
+	// It fails with ErrUnsupported if the packets are compressed or encrypted.
 	ReadCodecConfiguration(loadPage PageLoader, streamIndex int) ([]byte, error)
 	// SplitFrames returns the codec frames in the bytes of one sample.
 	SplitFrames(sample []byte) ([][]byte, error)

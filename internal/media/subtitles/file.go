@@ -14,9 +14,8 @@ import (
 var (
 	eventsSection = regexp.MustCompile(`(?im)^[ \t]*\[events\][ \t]*$`)
 	formatLine    = regexp.MustCompile(`(?im)^[ \t]*format:.*`)
-	// fieldRenamer hides the unused fields of an event that astisub rejects if they are empty or fractional.
-	// It passes the style as the effect, because astisub drops the name of a style that it has not parsed.
-	fieldRenamer  = strings.NewReplacer("MarginL", "Name", "MarginR", "Name", "MarginV", "Name", "Effect", "Name", "Style", "Effect")
+	// numericField matches the unused fields of an event that astisub rejects if they are empty or fractional.
+	numericField  = regexp.MustCompile(`\bMargin[LRV]\b`)
 	errorLocation = regexp.MustCompile(`^(astisub: )?line \d+`)
 )
 
@@ -25,7 +24,6 @@ var (
 func ParseFile(text string) ([]Cue, error) {
 	var file *astisub.Subtitles
 	var err error
-	var layout Layout
 	markup := subRipMarkup
 	switch {
 	case strings.HasPrefix(strings.TrimSpace(text), "WEBVTT"):
@@ -33,9 +31,11 @@ func ParseFile(text string) ([]Cue, error) {
 		markup = webVTTMarkup
 	case eventsSection.MatchString(text):
 		events := text[eventsSection.FindStringIndex(text)[0]:]
-		events = formatLine.ReplaceAllStringFunc(events, fieldRenamer.Replace)
+		events = formatLine.ReplaceAllStringFunc(events, func(line string) string {
+			return numericField.ReplaceAllString(line, "Name")
+		})
 		file, err = astisub.ReadFromSSAWithOptions(strings.NewReader(events), astisub.SSAOptions{})
-		markup, layout = nil, ParseLayout("ass", []byte(text), 0)
+		markup = nil
 	default:
 		file, err = parseLines(text, false, astisub.ReadFromSRT)
 	}
@@ -48,23 +48,20 @@ func ParseFile(text string) ([]Cue, error) {
 		return nil, errors.New("it has no SubRip, WebVTT or SubStation Alpha cue")
 	}
 	var texts []string
-	var cues []Cue
 	for _, item := range file.Items {
-		text, style := joinItemText(item), cmp.Or(item.InlineStyle, &astisub.StyleAttributes{})
-		settings := cmp.Or(filterSettings(settingsUnmasker.Replace(style.WebVTTAlign)), layout.formatSettings(style.SSAEffect, text))
-		texts, cues = append(texts, text), append(cues, Cue{Start: item.StartAt, End: item.EndAt, Settings: settings})
+		texts = append(texts, joinItemText(item))
 	}
+	var cues []Cue
 	for index, text := range convertCues(markup, texts...) {
-		cues[index].Text = text
+		cues = append(cues, Cue{Start: file.Items[index].StartAt, End: file.Items[index].EndAt, Text: text})
 	}
 	slices.SortStableFunc(cues, func(a, b Cue) int { return cmp.Compare(a.Start, b.Start) })
 	return cues, nil
 }
 
 // ParseCaptions parses the SubRip that ffmpeg writes for CodecCEA608, whose spaces are escaped.
-// That output aligns every caption at the top left, but lacks its position.
 func ParseCaptions(output []byte) ([]Cue, error) {
-	return ParseFile(strings.NewReplacer(`\h`, " ", `{\an7}`, "").Replace(lineEndReplacer.Replace(string(output))))
+	return ParseFile(strings.ReplaceAll(lineEndReplacer.Replace(string(output)), `\h`, " "))
 }
 
 // joinItemText returns the text of item with its original markup.

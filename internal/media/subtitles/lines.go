@@ -37,8 +37,6 @@ var (
 	fractionReplacer = strings.NewReplacer(",1000", ".999", ",", ".")
 	// markupMasker hides cue markup from astisub, which drops some spaces and brackets, and logs some cue text.
 	markupMasker = strings.NewReplacer("&", "&amp;", "<", "&lt;", "-->", "--&amp;gt;", `{\`, "{\x00\\")
-	// settingsMasker passes all settings of a cue through astisub as the value of one.
-	settingsMasker, settingsUnmasker = strings.NewReplacer(":", "=", " ", ";"), strings.NewReplacer("=", ":", ";", " ")
 )
 
 // parseLines adapts SubRip or WebVTT to parse, which ends a cue at any
@@ -54,9 +52,7 @@ func parseLines(text string, isWebVTT bool, parse func(io.Reader) (*astisub.Subt
 		followsCounter := index > 0 && isCounter(original, index-1)
 		switch {
 		case timings[index] != "":
-			if lines[index] = timings[index]; isWebVTT {
-				lines[index] += " align:" + settingsMasker.Replace(filterSettings(line))
-			}
+			lines[index] = timings[index]
 		case damagedTimingLine.MatchString(line) && !strings.HasPrefix(line, "NOTE"),
 			followsCounter && timingFragment.MatchString(line):
 			return nil, fmt.Errorf("line %d is an invalid timing line", index+1)

@@ -63,7 +63,7 @@ func extractText(codec string, packet []byte) (text string, markup *regexp.Regex
 			return "", markup, nil
 		}
 		end := min(2+int(binary.BigEndian.Uint16(packet)), len(packet))
-		packet = addStyleTags(packet[2:end], findSampleBox(packet[end:], "styl"))
+		packet = addStyleTags(packet[2:end], findStyleRecords(packet[end:]))
 	case "ass", "ssa":
 		packet, markup = skipFields(packet, ",", leadingFieldCount), nil
 	case "webvtt":
@@ -72,7 +72,7 @@ func extractText(codec string, packet []byte) (text string, markup *regexp.Regex
 		markup = webVTTMarkup
 	case "wvtt":
 		markup = webVTTMarkup
-		if packet, _, err = joinCueBoxes(packet); err != nil {
+		if packet, err = joinCueBoxes(packet); err != nil {
 			return "", markup, err
 		}
 	}
@@ -101,23 +101,19 @@ func skipFields(packet []byte, separator string, count int) []byte {
 	return fields[len(fields)-1]
 }
 
-// joinCueBoxes returns the payloads and the last settings of a WebVTT sample of MP4 (ISO/IEC 14496-30).
-func joinCueBoxes(sample []byte) (text, settings []byte, err error) {
+// joinCueBoxes returns the payloads of a WebVTT sample of MP4 (ISO/IEC 14496-30).
+func joinCueBoxes(sample []byte) (text []byte, err error) {
 	for reader := bits.NewFixedSliceReader(sample); reader.NrRemainingBytes() > 0; {
 		header, err := mp4.DecodeHeaderSR(reader)
 		payloadSize := header.Size - uint64(header.Hdrlen)
 		if err != nil || payloadSize > uint64(reader.NrRemainingBytes()) {
-			return nil, nil, errors.New("a box of the WebVTT sample is truncated")
+			return nil, errors.New("a box of the WebVTT sample is truncated")
 		}
-		switch header.Name {
-		case "payl":
+		if header.Name == "payl" {
 			text = append(append(text, reader.ReadBytes(int(payloadSize))...), '\n')
-		case "sttg":
-			settings = reader.ReadBytes(int(payloadSize))
-		case "vttc":
-		default:
+		} else if header.Name != "vttc" {
 			reader.SkipBytes(int(payloadSize))
 		}
 	}
-	return text, settings, nil
+	return text, nil
 }

@@ -44,12 +44,10 @@ func encodeText(t *testing.T, text string, characterSet encoding.Encoding) []byt
 
 func TestParseFileAcceptsEveryFormatEncodingAndLineEnd(t *testing.T) {
 	expected := []Cue{
-		{1500 * time.Millisecond, 2 * time.Second, "<i>été</i>\nb", ""},
-		{time.Hour + 2*time.Second, time.Hour + 3*time.Second, "1 &lt; 2", ""},
+		{1500 * time.Millisecond, 2 * time.Second, "<i>été</i>\nb"},
+		{time.Hour + 2*time.Second, time.Hour + 3*time.Second, "1 &lt; 2"},
 	}
-	settings := []string{"line:0", "", "line:0", "", "line:0.7%,end position:3.0%", ""}
-	for index, file := range equivalentFiles {
-		expected[0].Settings = settings[index]
+	for _, file := range equivalentFiles {
 		for suffix, characterSet := range map[string]encoding.Encoding{
 			".srt": unicode.UTF8, ".vtt": unicode.UTF8BOM, ".ass": unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
 			".cp1252.srt": charmap.Windows1252, ".utf-16le.srt": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
@@ -250,11 +248,10 @@ func FuzzTextStaysText(f *testing.F) {
 		cues, _ := ParseFile(text)
 		for _, codec := range []string{"mov_text", "ass", "webvtt", "wvtt"} {
 			text, _ := DecodePacket(codec, data)
-			cues = append(cues, Cue{Text: text, Settings: ParseLayout(codec, data, 1).ReadSettings(codec, data, data)})
+			cues = append(cues, Cue{Text: text})
 		}
 		for _, cue := range cues {
 			require.True(t, utf8.ValidString(cue.Text))
-			require.Equal(t, filterSettings(cue.Settings), cue.Settings)
 			require.NotRegexp(t, "[<>\r]|\n\n", tagRemover.Replace(cue.Text))
 		}
 	})
@@ -400,7 +397,7 @@ func TestBackslashBetweenWordsWithoutOtherEvidenceKeepsItsMeaning(t *testing.T) 
 }
 
 func TestIrregularTimingLineStartsACue(t *testing.T) {
-	expected := []Cue{{time.Second, 1900 * time.Millisecond, "a", ""}, {5 * time.Second, 7 * time.Second, "b", ""}}
+	expected := []Cue{{time.Second, 1900 * time.Millisecond, "a"}, {5 * time.Second, 7 * time.Second, "b"}}
 	for _, lines := range []string{
 		"2\n00: 00: 05,000 --> 00: 00: 07,000", "\u200f2\n\u200f00:00:05,000 --> 00:00:07,000\u200e",
 		"2\n00:00:05, 000 --> 00:00:07, 000",

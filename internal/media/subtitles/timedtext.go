@@ -6,23 +6,22 @@ import (
 	"unicode/utf8"
 )
 
-// findSampleBox returns the payload of a box among the boxes that follow the text of a sample (3GPP TS 26.245).
-func findSampleBox(boxes []byte, boxType string) []byte {
-	const headerBytes = 8
+// findStyleRecords returns the records of the styl box among the boxes that follow the text of a sample (3GPP TS 26.245).
+func findStyleRecords(boxes []byte) []byte {
+	const headerBytes, countBytes = 8, 2
 	for len(boxes) >= headerBytes {
 		size := min(max(int(binary.BigEndian.Uint32(boxes)), headerBytes), len(boxes))
-		if string(boxes[4:headerBytes]) == boxType {
-			return boxes[headerBytes:size]
+		if string(boxes[4:headerBytes]) == "styl" {
+			return boxes[min(headerBytes+countBytes, size):size]
 		}
 		boxes = boxes[size:]
 	}
 	return nil
 }
 
-// addStyleTags returns UTF-8 text with SubRip tags for a styl box. It ignores records that overlap or are out of range.
-func addStyleTags(text, styleBox []byte) []byte {
-	const countBytes, recordBytes, flagsOffset = 2, 12, 6
-	records := styleBox[min(countBytes, len(styleBox)):]
+// addStyleTags returns UTF-8 text with SubRip tags for records. It ignores those that overlap or are out of range.
+func addStyleTags(text, records []byte) []byte {
+	const recordBytes, flagsOffset = 12, 6
 	if !utf8.Valid(text) {
 		return text
 	}

@@ -17,7 +17,7 @@ func (q *workQueue) pushClaims() {
 		victimSlack := target.slots.GetMaxSlack()
 		head, slack := q.findHead()
 		switch {
-		case head != nil && claim.CanTakeSlot(head.track.id, slack, 0, victimSlack):
+		case head != nil && claim.CanPreempt(slack, 0, victimSlack):
 			if !q.pushCursor(preferCachingWorker(head, target), head, slack) {
 				return
 			}

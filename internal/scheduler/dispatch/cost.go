@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	kindCount = int(segment.KindImage) + 1
+	kindCount = int(segment.KindSubtitles) + 1
 	// profileCount counts the track kinds and the video renditions, which are learned separately.
 	profileCount = kindCount + len(segment.Renditions)
 	// The spans of the moving averages, in samples.
@@ -57,7 +57,7 @@ func newCostModel() costModel {
 
 func findProfile(id segment.Track) int {
 	if id.Kind() == segment.KindVideo {
-		return min(kindCount+id.ToUnburned().Ordinal(), profileCount-1)
+		return min(kindCount+id.Ordinal(), profileCount-1)
 	}
 	return min(int(id.Kind()), kindCount-1)
 }

@@ -28,7 +28,7 @@ func (t *leaseTable) checkWorkers() {
 		for range min(len(checked.leases), checkedLeasesPerSlot*checked.SlotCount) {
 			checked.checkedOffset = (checked.checkedOffset + 1) % len(checked.leases)
 			held := checked.leases[checked.checkedOffset]
-			if held.isHeld || !held.track.hasDeadline() {
+			if held.isHeld || held.isPass() {
 				continue
 			}
 			if held.Track == segment.TrackManifest && held.Tier == demand.Must {

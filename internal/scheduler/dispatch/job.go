@@ -21,11 +21,6 @@ const (
 
 func (t *track) isPass() bool { return t.id == segment.TrackIndexRecord }
 
-func (t *track) isImage() bool { return t.id.Kind() == segment.KindImage }
-
-// hasDeadline reports whether the track's must windows count as waits of viewers.
-func (t *track) hasDeadline() bool { return !t.isPass() && !t.isImage() }
-
 func (l *lease) isPass() bool { return l.track.isPass() }
 
 // requestPass states the demand for an index pass that a job of sender has asked for. That demand lasts until the pass ends.

@@ -33,11 +33,6 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		planned.Segments, planned.Cost = segment.Range{Start: first.index, End: first.index + 1}, passCost
 		planned.Slack = max(slack, demand.MustHorizon) // Must work always preempts it.
 		return planned
-	} else if first.track.isImage() {
-		planned.Segments, planned.Tier = segment.Range{Start: first.index, End: first.index + 1}, demand.Soon
-		planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index}, holder)
-		planned.Slack = max(slack, demand.MustHorizon)
-		return planned
 	}
 	planned.IsInputBound = p.isInputBound(first.track) && holder.takesInputBoundClaim()
 	if planned.IsExclusive = p.isWorthAllCores(first, holder); planned.IsExclusive {

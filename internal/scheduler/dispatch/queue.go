@@ -88,10 +88,6 @@ func (q *workQueue) updateCursor(current *cursor) {
 		key -= time.Duration(q.tuning.CostMargin * float64(current.entersAt-key))
 	}
 	switch {
-	case current.track.isImage():
-		// A few images precede the far look-ahead. Many of one client, or a backlog of all clients, follow all of it.
-		delay := len(current.viewer.session.requesters.sessions) + len(q.queues[classBulk])/max(q.slotCount, 1)
-		key += min(time.Duration(delay)*time.Second, demand.SoonHorizon)
 	case class == classBulk && !current.viewer.session.isProbe:
 		// Without the limit, the look-ahead of seeking viewers would starve a large download at any load.
 		key += min(time.Duration(len(current.viewer.session.requesters.sessions))*time.Second, demand.SoonHorizon)

@@ -9,7 +9,7 @@ import (
 
 // pushClaim returns nil, and sends nothing, unless planned can take a slot of target.
 func (t *leaseTable) pushClaim(target *worker, first *cursor, planned claim.Claim) *lease {
-	if !planned.IsInputBound && !claim.CanTakeSlot(planned.Track, planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
+	if !planned.IsInputBound && !claim.CanPreempt(planned.Slack, planned.Cost, target.slots.GetMaxSlack()) {
 		return nil
 	}
 	pushed := t.sendClaim(target, first, planned)

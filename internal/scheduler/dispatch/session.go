@@ -31,7 +31,6 @@ type session struct {
 	stage  demand.Stage
 	// isProbe also covers an index pass, which has isPass too.
 	isProbe, isPass bool
-	isImage         bool
 	viewers         []*viewer
 	account         *ledger.Account
 	pacer           pacer
@@ -48,10 +47,8 @@ type session struct {
 
 func (s *session) isWaiting() bool { return s.account.GetState() == demand.Waiting }
 
-// isBulk reports whether the session is an index pass, an image, or one of more than a player would open, as by a download tool.
-func (s *session) isBulk() bool {
-	return s.isPass || s.isImage || s.requesters != nil && s.requesters.isBulk
-}
+// isBulk reports whether the session is one of more than a player would open, as from a download tool, or an index pass.
+func (s *session) isBulk() bool { return s.isPass || s.requesters != nil && s.requesters.isBulk }
 
 func (s *session) HandleStateChange() { s.table.changedSessions = append(s.table.changedSessions, s) }
 
@@ -123,17 +120,14 @@ func (t *sessionTable) ensureSession(stated demand.Demand) *session {
 	id, client := stated.Session.ID, stated.Session.Client
 	isPass := slices.Contains(stated.Tracks, segment.TrackIndexRecord)
 	isProbe := isPass || slices.Contains(stated.Tracks, segment.TrackManifest)
-	isImage := len(stated.Tracks) > 0 && stated.Tracks[0].Kind() == segment.KindImage
-	// Probes and images neither wait with their session nor rank with a download from the same address.
 	if isProbe {
+		// A probe neither waits with its session nor ranks with a download from the same address.
 		id, client = 0, client+1
-	} else if isImage {
-		id, client = 0, client+2
 	}
 	found := t.byID[id]
 	if found == nil {
 		found = &session{table: t, id: id, client: client, stage: stated.Session.Stage, isProbe: isProbe, isPass: isPass}
-		found.expiryNode.Value, found.requesterNode.Value, found.isImage = found, found, isImage
+		found.expiryNode.Value, found.requesterNode.Value = found, found
 		found.account = ledger.NewAccount(found, client, t.now-stated.Age-stated.SinceSeek)
 		if id != 0 {
 			t.byID[id] = found

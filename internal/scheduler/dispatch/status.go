@@ -51,9 +51,6 @@ func (d *Dispatcher) BuildStatus(yield func()) (client.Status, histogram.Histogr
 	visitedCount := 0
 	for _, listed := range d.titles.byVersion {
 		for _, current := range listed.tracks {
-			if current.isImage() {
-				continue
-			}
 			current.addQueueDepths(&depths)
 			for _, pending := range current.pending {
 				if pending.viewerCount > 0 && pending.isOverdue(d.now) && !current.isPass() &&

@@ -254,7 +254,7 @@ func (t *leaseTable) markReady(current *track, index uint32) {
 	if pending.failure != nil && !current.isPass() {
 		t.damages = slices.DeleteFunc(t.damages, func(listed damage) bool { return listed.key == current.title.Key(current.id, index) })
 	}
-	if pending.viewerCount > 0 && current.title.hasSnapshot && current.hasDeadline() {
+	if pending.viewerCount > 0 && current.title.hasSnapshot && !current.isPass() {
 		if pending.isOverdue(t.now) && len(pending.leases) > 0 {
 			t.planner.recordLateSegment(pending.leases[0], index)
 		}

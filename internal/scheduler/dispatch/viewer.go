@@ -200,7 +200,7 @@ func (v *viewer) addMustReferences(earliestEntry time.Duration) {
 func (d *Dispatcher) removeMustReferences(v *viewer, windows []demand.Window) {
 	for current, index := range v.iterateMustSegments(windows) {
 		if pending := current.pending[index]; pending != nil {
-			if pending.viewerCount--; pending.viewerCount == 0 && pending.isOverdue(d.now) && current.hasDeadline() {
+			if pending.viewerCount--; pending.viewerCount == 0 && pending.isOverdue(d.now) && !current.isPass() {
 				d.statistics.getCurrentBucket().mustWaits.Add(d.now - pending.enteredAt)
 			}
 			current.deleteIfUnused(index, pending)

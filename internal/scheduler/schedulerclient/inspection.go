@@ -27,18 +27,9 @@ type inspectionMethod func(
 	schedulerpb.InspectionServiceClient, context.Context, *schedulerpb.InspectionRequest, ...grpc.CallOption,
 ) (*schedulerpb.Document, error)
 
-// Explain returns the scheduling state of one segment. If it is ready, its workers can be known only to an earlier owner.
+// Explain returns the scheduling state of one segment.
 func (r *Router) Explain(ctx context.Context, key segment.Key) (explanation client.SegmentExplanation, err error) {
 	err = r.inspectOwner(ctx, schedulerpb.InspectionServiceClient.ExplainSegment, key, &explanation)
-	for _, other := range r.schedulers {
-		if explanation.State != client.StateReady || len(explanation.Workers) > 0 {
-			break
-		}
-		var earlier client.SegmentExplanation
-		if other.inspect(ctx, schedulerpb.InspectionServiceClient.ExplainSegment, key, &earlier) == nil {
-			explanation.Workers, explanation.StageMilliseconds = earlier.Workers, earlier.StageMilliseconds
-		}
-	}
 	return explanation, err
 }
 

@@ -48,12 +48,8 @@ func BenchmarkStatusOfALargeCluster(b *testing.B) {
 		for title := range schedulerpb.ReportedTitleCount {
 			audience.ViewerCounts[fmt.Sprintf("Lectures~2Fcourse-%d~2Fweek-%d.mp4", index, title)] = 2
 		}
-		for sample := range 7500 {
-			wait := time.Duration(random.ExpFloat64() * float64(300*time.Millisecond))
-			if audience.Figures.RemuxWaits.AddRounded(wait); sample < 500 {
-				audience.Figures.Startups.AddRounded(wait)
-				audience.Figures.Seeks.AddRounded(wait)
-			}
+		for range 7500 {
+			audience.Waits.AddRounded(time.Duration(random.ExpFloat64() * float64(300*time.Millisecond)))
 		}
 		part.Audiences[fmt.Sprint("gateway-", index)] = audience
 	}

@@ -57,7 +57,7 @@ func (s *scheduler) exchangeReports(
 func addViewers(status *client.Status, parts []schedulerpb.SchedulerStatus) {
 	compareAudienceCounts := func(a, b schedulerpb.SchedulerStatus) int { return len(a.Audiences) - len(b.Audiences) }
 	reported := slices.MaxFunc(parts, compareAudienceCounts).Viewers
-	viewers, waits := schedulerpb.Audience{ViewerCounts: map[string]int{}}, reported.Figures.RemuxWaits
+	viewers, waits := schedulerpb.Audience{ViewerCounts: map[string]int{}}, reported.Waits
 	maps.Copy(viewers.ViewerCounts, reported.ViewerCounts)
 	for _, part := range parts {
 		waits.Merge(part.MustWaits)
@@ -65,7 +65,7 @@ func addViewers(status *client.Status, parts []schedulerpb.SchedulerStatus) {
 			viewers.ViewerCounts[title.ID] += title.ViewerCount
 		}
 	}
-	status.MustWait, status.Experience, status.HotTitles = waits.Summarize(), reported.Figures.Summarize(), []client.HotTitle{}
+	status.MustWait, status.HotTitles = waits.Summarize(), []client.HotTitle{}
 	for _, id := range viewers.SortTitles()[:min(len(viewers.ViewerCounts), hotTitleCount)] {
 		title := client.HotTitle{TitleSummary: client.TitleSummary{ID: id}, ViewerCount: viewers.ViewerCounts[id]}
 		status.HotTitles = append(status.HotTitles, title)

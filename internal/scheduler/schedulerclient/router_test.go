@@ -1,7 +1,6 @@
 package schedulerclient_test
 
 import (
-	"context"
 	"log/slog"
 	"maps"
 	"math"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -30,9 +28,6 @@ const (
 // scriptedScheduler records the age of each stated demand, and answers with state unless that is nil.
 type scriptedScheduler struct {
 	schedulerpb.UnimplementedDemandServiceServer
-	schedulerpb.UnimplementedInspectionServiceServer
-	explanationJSON string
-
 	mutex sync.Mutex
 	state *schedulerpb.SchedulerState
 	ages  map[uint64]time.Duration
@@ -68,10 +63,6 @@ func (s *scriptedScheduler) StreamDemand(stream schedulerpb.DemandService_Stream
 	}
 }
 
-func (s *scriptedScheduler) ExplainSegment(context.Context, *schedulerpb.InspectionRequest) (*schedulerpb.Document, error) {
-	return &schedulerpb.Document{Json: []byte(s.explanationJSON)}, nil
-}
-
 func (s *scriptedScheduler) setState(state *schedulerpb.SchedulerState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -91,7 +82,6 @@ func startRouter(t *testing.T, schedulers ...*scriptedScheduler) *schedulerclien
 		require.NoError(t, err)
 		server := rpc.Transport{}.NewServer()
 		schedulerpb.RegisterDemandServiceServer(server, scheduler)
-		schedulerpb.RegisterInspectionServiceServer(server, scheduler)
 		go func() { _ = rpc.Serve(t.Context(), server, listener) }()
 		config.Addresses = append(config.Addresses, listener.Addr().String())
 	}
@@ -190,17 +180,4 @@ func TestUnchangedDemandOfAWaitingSessionIsNotSentAgain(t *testing.T) {
 	router.WithdrawDemand(1)
 	router.WithdrawDemand(2)
 	require.False(t, isWaiting())
-}
-
-func TestExplainNamesTheWorkersThatOnlyAnEarlierOwnerKnows(t *testing.T) {
-	owner := &scriptedScheduler{state: &schedulerpb.SchedulerState{Name: "a", SlotCount: 10}, explanationJSON: `{"state": "ready"}`}
-	earlier := &scriptedScheduler{explanationJSON: `{"state": "undemanded", "workers": ["worker-7"], "stages_ms": {"encode": 5}}`}
-	ctx, router := t.Context(), startRouter(t, owner, earlier)
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		explanation, err := router.Explain(ctx, segment.Key{})
-		require.NoError(t, err)
-		require.Equal(t, "ready", explanation.State)
-		require.Equal(t, []string{"worker-7"}, explanation.Workers)
-		require.Equal(t, map[string]float64{"encode": 5}, explanation.StageMilliseconds)
-	}, waitTimeout, pollInterval)
 }

@@ -166,7 +166,7 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Ent
 	}
 	return func(yield func(Entry, error) bool) {
 		for resume := after; ; {
-			page, err := s.fetchListPage(ctx, directory, "/", resume.Position)
+			page, err := s.fetchListPage(ctx, directory, resume.Position)
 			if err != nil {
 				yield(Entry{}, err)
 				return
@@ -187,7 +187,7 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Ent
 
 func (s *s3Store) FindSuffixes(ctx context.Context, stem string, _ []string) (suffixes []string, err error) {
 	for page := (listPage{}); err == nil; {
-		page, err = s.fetchListPage(ctx, stem+".", "/", page.nextToken)
+		page, err = s.fetchListPage(ctx, stem+".", page.nextToken)
 		for _, suffix := range page.suffixes {
 			if !strings.HasSuffix(suffix, "/") {
 				suffixes = append(suffixes, "."+suffix)
@@ -207,7 +207,7 @@ type listPage struct {
 	nextToken string
 }
 
-func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, delimiter, token string) (listPage, error) {
+func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (listPage, error) {
 	prefix, object := s.prefix+namePrefix, Object{Name: namePrefix}
 	return retryRequest(ctx, s, object, 0, func(ctx context.Context, client attemptClient) (page listPage, err error) {
 		// The call that exposes page boundaries takes no context. The transport's timeouts end an abandoned one.
@@ -215,7 +215,7 @@ func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, delimiter, toke
 		done := make(chan error, 1)
 		go func() {
 			var err error
-			result, err = client.ListObjectsV2(s.bucket, prefix, "", token, delimiter, listPageKeys)
+			result, err = client.ListObjectsV2(s.bucket, prefix, "", token, "/", listPageKeys)
 			done <- err
 		}()
 		select {

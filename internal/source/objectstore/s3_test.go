@@ -132,25 +132,6 @@ func TestFindSuffixesReadsEveryPage(t *testing.T) {
 	require.Equal(t, []string{".de.srt", ".it.srt"}, suffixes)
 }
 
-func TestListTreeTakesOneRequestForEachPage(t *testing.T) {
-	var requestCount atomic.Int32
-	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		requestCount.Add(1)
-		query := request.URL.Query()
-		index, _ := strconv.Atoi(query.Get("continuation-token"))
-		if query.Get("delimiter") != "" || query.Get("prefix") != "titles/a/" {
-			writeS3Error(writer, http.StatusForbidden, "AccessDenied")
-			return
-		}
-		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>"+
-			"<Contents><Key>titles/a/%[2]d/b</Key><Size>%[2]d</Size></Contents></ListBucketResult>", index == 0, index+1)
-	})
-	entries, err := ListTree(t.Context(), openMockStore(t), "a")
-	require.NoError(t, err)
-	require.Equal(t, map[string]Entry{"a/1/b": {Name: "b", Size: 1}, "a/2/b": {Name: "b", Size: 2}}, entries)
-	require.EqualValues(t, 2, requestCount.Load())
-}
-
 const testProfiles = `
 [profile static]
 region = eu-south-1

@@ -215,13 +215,6 @@ func (c *Client) ListColdDirectories(ctx context.Context, prefixes []string) ([]
 	})
 }
 
-// ListIncompleteTitles returns the title versions of which a pack is missing or truncated. It lists the whole tier.
-func (c *Client) ListIncompleteTitles(ctx context.Context) ([]*storepb.TitleUsage, error) {
-	return c.receiveTitles(ctx, func(admin storepb.AdminServiceClient) (titleStream, error) {
-		return admin.ListIncompleteTitles(ctx, &storepb.Empty{})
-	})
-}
-
 // PurgeColdVersions retires titles, and deletes all their objects from the cold tier.
 func (c *Client) PurgeColdVersions(ctx context.Context, titles []*storepb.TitleUsage) error {
 	for _, title := range titles {

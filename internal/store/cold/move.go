@@ -326,7 +326,7 @@ func (t *Tier) uploadPack(ctx context.Context, pack packUpload, tierID uint64) e
 		_ = writer.CloseWithError(err)
 	}()
 	name := t.formatPackName(pack.PackName)
-	err := PutVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(pack.encodedTable), reader), int64(pack.Size))
+	err := putVerifiedObject(ctx, t.objects, name, io.MultiReader(bytes.NewReader(pack.encodedTable), reader), int64(pack.Size))
 	_ = reader.Close()
 	if writeError := <-writeResult; writeError != nil && !errors.Is(writeError, io.ErrClosedPipe) {
 		return writeError // The store nodes have failed, and not the tier.
@@ -338,8 +338,8 @@ func (t *Tier) uploadPack(ctx context.Context, pack packUpload, tierID uint64) e
 	return cmp.Or(err, t.checkMarker(ctx, tierID))
 }
 
-// PutVerifiedObject is objectstore.Store.Put, and then reads the whole object back.
-func PutVerifiedObject(ctx context.Context, objects objectstore.Store, name string, content io.Reader, size int64) error {
+// putVerifiedObject is objectstore.Store.Put, and then reads the whole object back.
+func putVerifiedObject(ctx context.Context, objects objectstore.Store, name string, content io.Reader, size int64) error {
 	uploaded := sha256.New()
 	if err := objects.Put(ctx, name, io.TeeReader(content, uploaded), size); err != nil {
 		return err

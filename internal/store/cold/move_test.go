@@ -42,7 +42,7 @@ func TestUploadIsVerifiedToItsLastByte(t *testing.T) {
 	content := bytes.Repeat([]byte("segment "), 100_000)
 	putPack := func(alterContent func([]byte) []byte) error {
 		altering := alteringStore{objects, alterContent}
-		return PutVerifiedObject(t.Context(), altering, "a.pack", bytes.NewReader(content), int64(len(content)))
+		return putVerifiedObject(t.Context(), altering, "a.pack", bytes.NewReader(content), int64(len(content)))
 	}
 	require.NoError(t, putPack(func(data []byte) []byte { return data }))
 	require.ErrorContains(t, putPack(func(data []byte) []byte { return append(data[:len(data)-1], 0) }), "SHA-256")

@@ -56,15 +56,6 @@ func (p Placement) IsDurable(faultTolerance int) bool {
 	return p.DataShardCount > 0 && len(p.Holders)-faultTolerance >= int(p.DataShardCount)
 }
 
-// CountShards returns the length of a slice that is indexed by Holder.Shard, and includes all data shards.
-func (p Placement) CountShards() int {
-	count := int(p.DataShardCount)
-	for _, holder := range p.Holders {
-		count = max(count, int(holder.Shard)+1)
-	}
-	return count
-}
-
 // GetNodes returns the nodes of Holders.
 func (p Placement) GetNodes() (nodes NodeSet) {
 	for _, holder := range p.Holders {

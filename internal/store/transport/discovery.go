@@ -78,23 +78,3 @@ func (p *Pool) WaitForMembers(ctx context.Context) ([]Member, error) {
 	}
 	return members, nil
 }
-
-// WaitForNonMembers returns the reachable nodes at configured addresses that are not yet, or no longer, members.
-// It blocks only while a new pool waits for its first heartbeats.
-func (p *Pool) WaitForNonMembers(ctx context.Context) (nodes []Member, _ error) {
-	isUnreachable := func(address string) bool { return !p.IsReachable(address) }
-	for time.Since(p.creationTime) < connectTimeout && slices.ContainsFunc(p.config.Addresses, isUnreachable) {
-		if err := wait.Sleep(ctx, connectPollInterval); err != nil {
-			return nil, err
-		}
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	known := p.GetMembership().GetMemberSet()
-	for connection, state := range p.collectStatesLocked() {
-		if id := model.NodeID(state.Id); !known.Contains(id) && connection.GetReachableState() != nil {
-			nodes, known = append(nodes, Member{ID: id, Connection: connection}), known|model.NewNodeSet(id)
-		}
-	}
-	return nodes, nil
-}

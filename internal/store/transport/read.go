@@ -64,9 +64,13 @@ type shardRead struct {
 
 func (p *Pool) newShardRead(entry model.Entry, holders []model.Holder, priority storepb.Priority) *shardRead {
 	dataShardCount := int(entry.Placement.DataShardCount)
+	shardCount := dataShardCount
+	for _, holder := range entry.Placement.Holders {
+		shardCount = max(shardCount, int(holder.Shard)+1)
+	}
 	r := &shardRead{
 		upload: entry.Placement.Upload, shardSize: erasure.GetShardSize(entry.Size, dataShardCount),
-		shards: make([][]byte, entry.Placement.CountShards()), lastFailure: "no response", priority: priority,
+		shards: make([][]byte, shardCount), lastFailure: "no response", priority: priority,
 	}
 	entry.Key.AppendTo(r.encodedKey[:0])
 	r.Fanout = Fanout{RequiredCount: dataShardCount, NewRequest: r.newRequest, AcceptResponse: r.acceptResponse}

@@ -137,7 +137,7 @@ func (p *indexPass) storeLaterProbe(ctx context.Context, name string) (encoder.P
 	}
 	stored, storedErr := e.reloadManifest(ctx, task, name)
 	if err == nil && storedErr == nil { // An upgrade can have added copied tracks during the pass.
-		err = encoder.CompareFields(stored.Original, probe.Manifest.OmitAddedTracks(stored).Original)
+		err = encoder.CompareFields(stored.Original, probe.Manifest.OmitAddedCopies(stored).Original)
 	}
 	switch {
 	case storedErr != nil:

@@ -72,7 +72,7 @@ func (e *Executor) compareOutput(ctx context.Context, task Task, stored *segment
 			}
 		}
 	}
-	return encoder.CompareFields(stored, probe.Manifest.OmitAddedTracks(stored))
+	return encoder.CompareFields(stored, probe.Manifest.OmitAddedCopies(stored))
 }
 
 func (e *Executor) listStoredKeys(ctx context.Context, title segment.TitleRef) (keys []segment.Key, _ error) {

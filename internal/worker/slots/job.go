@@ -141,7 +141,7 @@ func (m *Manager) assignSlots() {
 		}
 		if len(m.running) == m.config.SlotCount {
 			victim := slices.MaxFunc(m.running, compareSlack)
-			if !claim.CanTakeSlot(next.Track, next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
+			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
 				return
 			}
 			m.running, m.waiting = deleteJob(m.running, victim), append(m.waiting, victim)

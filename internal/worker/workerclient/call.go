@@ -302,7 +302,6 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 	}
 	defer member.callPermits.Release(c.key.Title, 1)
 	trace, sentAt := stage.GetTrace(ctx), time.Now()
-	trace.AddWorker(member.address)
 	callContext, endTransfer := c.traceTransfer(ctx)
 	response, err := member.callRemux(callContext, c.buildRequest())
 	if bodyTime := endTransfer(); response.GetStagesUs() != nil {

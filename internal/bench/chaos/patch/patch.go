@@ -36,7 +36,7 @@ var Names = []string{
 	string(failpoint.PurgeOfAllTitles), string(failpoint.CommitBeforeUpload), string(failpoint.URLIgnoresEpoch),
 	string(failpoint.StartTrustsOldDisk),
 	string(failpoint.PurgeKeepsValues),
-	string(failpoint.PurgeKeepsShards), string(failpoint.MergeDeletesPacks), string(failpoint.RestoreSkipsSync),
+	string(failpoint.PurgeKeepsShards), string(failpoint.MergeDeletesPacks),
 }
 
 // BuildProgram compiles a playhead that supports the named patches into the absolute path

@@ -79,7 +79,9 @@ func (g *gateway) ObserveRequest(fetch *viewer.Fetch, isHeld bool) (timeout time
 	now, requested := g.Now(), g.titles[fetch.Segment.TitleIndex]
 	key, id := requested.Key(fetch.Segment.Track, fetch.Segment.Index), sessions.ID{Name: fetch.DownloadSession}
 	var hint gatewayviewer.Hint
-	if fetch.Viewer != nil {
+	if fetch.Viewer == nil && g.simulation.Download.Address != "" {
+		id.Client = 1
+	} else if fetch.Viewer != nil {
 		if id = getSessionID(fetch.Viewer); g.simulation.Player.HasCMCD {
 			hint = gatewayviewer.ParseCMCD(fetch.Viewer.FormatCMCD())
 		}

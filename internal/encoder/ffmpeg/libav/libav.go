@@ -9,7 +9,6 @@ package libav
 import "C"
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -54,9 +53,7 @@ func Transcode(request *resident.Request, input, output *os.File) error {
 	}
 	writer := flv.NewWriter(output, request.Video != nil)
 	var encoder frameEncoder = &aacEncoder{bitsPerSecond: request.AudioBitsPerSecond, output: writer}
-	if request.Video != nil && request.Video.IsRaw {
-		encoder, writer = rawEncoder{bufio.NewWriterSize(output, resident.TransferBytes)}, flv.NewWriter(io.Discard, false)
-	} else if request.Video != nil {
+	if request.Video != nil {
 		encoder = &videoEncoder{settings: *request.Video, output: writer}
 	}
 	defer encoder.close()

@@ -17,9 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/media/subtitles"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 const (
@@ -99,9 +97,6 @@ func describeHead(
 			Index: stream.Index, ID: stream.getID(), Type: stream.Type, Codec: stream.Codec, CodecTag: stream.CodecTag,
 			ChannelCount: stream.ChannelCount, HasParameters: stream.Width > 0 || stream.SampleRate > 0,
 		})
-		if subtitles.IsBitmapCodec(stream.Codec) && len(description.BitmapSubtitles) < segment.MaxBitmapTrackCount {
-			description.BitmapSubtitles = append(description.BitmapSubtitles, new(describeStream(&stream)))
-		}
 	}
 	for _, stream := range selectStreams(reports) {
 		if needsMorePackets(&stream, description.Format) {

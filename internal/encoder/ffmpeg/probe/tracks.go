@@ -44,6 +44,5 @@ func listIgnoredStreams(description *media.Description) (warnings []string) {
 // FormatSubtitleWarning returns the element of Description.Warnings for a subtitle stream that has no track.
 func FormatSubtitleWarning(streamIndex int, codec string) string {
 	return fmt.Sprintf("subtitle stream %d (%s) has no track: only the first %d SubRip, WebVTT, SubStation Alpha, "+
-		"timed text or CEA-608 streams of an indexed MP4 or Matroska file become WebVTT, and only the first %d PGS or VobSub "+
-		"streams of one complete Matroska video are burned in", streamIndex, codec, maxStreamsPerKind, segment.MaxBitmapTrackCount)
+		"timed text or CEA-608 streams of an indexed MP4 or Matroska file become WebVTT", streamIndex, codec, maxStreamsPerKind)
 }

@@ -36,18 +36,6 @@ func startProgram(command Command, streams resident.Streams, environment []strin
 	}
 	started.Args, started.Env = slices.Concat(started.Args, logArguments, command.Arguments), append(started.Env, environment...)
 	started.Stdin, started.Stdout, started.Stderr = streams[0], streams[1], streams[2]
-	if command.Attachment != nil {
-		reader, writer, err := os.Pipe()
-		if err != nil {
-			return nil, err
-		}
-		defer reader.Close()
-		started.ExtraFiles = []*os.File{reader}
-		go func() {
-			defer writer.Close()
-			_, _ = writer.Write(command.Attachment) // It fails once the process has exited.
-		}()
-	}
 	if err := startWithBlockedSignals(started); err != nil {
 		return nil, fmt.Errorf("start %s: %w", started.Args[0], err)
 	}

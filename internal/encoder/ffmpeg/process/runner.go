@@ -3,11 +3,9 @@ package process
 
 import (
 	"context"
-	"encoding/base64"
 	"fmt"
 	"io"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -15,9 +13,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/sourceproxy"
 )
-
-// AttachmentURL names Command.Attachment in a filter graph.
-const AttachmentURL = `pipe\\:3`
 
 // Command describes one run of ffmpeg or ffprobe.
 type Command struct {
@@ -29,8 +24,6 @@ type Command struct {
 	Source *io.SectionReader
 	// Feed writes the standard input. If it fails, no further output is read.
 	Feed func(io.Writer) error
-	// Attachment is a file that the filter graph reads once.
-	Attachment []byte
 	// FeedsExcerpt means that Feed writes a file that playhead-encoder can read, and that it needs no special options.
 	FeedsExcerpt bool
 	// Request, if set, is equivalent to Arguments. With FeedsExcerpt, it saves the launch of ffmpeg.
@@ -107,10 +100,7 @@ func (r *Runner) Run(ctx context.Context, command Command, consume func(io.Reade
 
 func (r *Runner) startChild(command Command, streams resident.Streams, environment []string) (child, error) {
 	if r.pool.path != "" && command.FeedsExcerpt && command.Request != nil {
-		request := *command.Request
-		request.Filter = strings.Replace(request.Filter, AttachmentURL,
-			`'data\:video/nut;base64,`+base64.StdEncoding.EncodeToString(command.Attachment)+`'`, 1)
-		started, err := r.pool.startEncode(&request, streams, r.HasZscale())
+		started, err := r.pool.startEncode(command.Request, streams, r.HasZscale())
 		if err == nil {
 			return started, nil
 		}

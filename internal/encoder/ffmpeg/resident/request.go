@@ -24,7 +24,7 @@ const (
 	// ProgramName is the file name of the child.
 	ProgramName = "playhead-encoder"
 	// ProtocolArgument is the only argument of the child. It changes with the protocol.
-	ProtocolArgument = "--protocol=7"
+	ProtocolArgument = "--protocol=6"
 	// SocketDescriptor is the child's end of the socket.
 	SocketDescriptor = 3
 	// TransferBytes is the size of the pipes for media, and of the reads of the child. Each read wakes the worker.
@@ -74,8 +74,6 @@ type Request struct {
 
 // Video configures x264.
 type Video struct {
-	// IsRaw replaces x264 and FLV by the planes of each frame.
-	IsRaw bool
 	// Parameters has the syntax name=value:name=value, and overrides Preset.
 	Preset, Parameters string
 	// Keyframes holds the numbers of the filtered frames, other than 0, that are IDR pictures, in ascending order.

@@ -117,10 +117,10 @@ func (f *Facts) CoversVideo(video *media.Video) bool {
 }
 
 // Complete adds the facts to title.Data, after which no job assumes anything. content is the view from which jobs read.
-func (f *Facts) Complete(ctx context.Context, title Title, content *io.SectionReader, pages *container.Pages) (err error) {
+func (f *Facts) Complete(ctx context.Context, title Title, content *io.SectionReader) (err error) {
 	data := title.Data
 	if data.Matroska != nil {
-		err = data.Matroska.Complete(container.NewReader(content), pages, data.Description, f.blocks.TakeFindings(true))
+		err = data.Matroska.Complete(container.NewReader(content), title.LoadPage, data.Description, f.blocks.TakeFindings(true))
 	}
 	if _, captionErr := f.captions.addDistantCaptions(title); data.Description.Video == nil || reader.IgnoreDamage(err) != nil {
 		return cmp.Or(reader.IgnoreDamage(err), captionErr)

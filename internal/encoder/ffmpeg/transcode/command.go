@@ -36,9 +36,7 @@ func (j *Job) buildEncodeCommand(command process.Command, filter string, video *
 		Video: video, AudioBitsPerSecond: audioBitsPerSecond, Priority: j.computePriority(),
 	}
 	arguments := []string{"-c:a", "aac", "-b:a", strconv.Itoa(audioBitsPerSecond), "-flags", "+bitexact"}
-	if video != nil && video.IsRaw {
-		return j.buildCommand(command, filter, []string{"-fps_mode", "passthrough", "-f", "rawvideo", "-flush_packets", "1"})
-	} else if video != nil {
+	if video != nil {
 		arguments = []string{
 			"-c:v", "libx264", "-preset", video.Preset, "-x264-params", video.Parameters, "-fps_mode", "passthrough",
 			"-forced-idr", "1", "-force_key_frames", j.formatKeyframeTimes(video.Keyframes), "-bsf:v", "filter_units=remove_types=6",

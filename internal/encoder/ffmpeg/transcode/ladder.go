@@ -7,50 +7,37 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-// maxIgnoredGrowth is the ratio of areas up to which a larger picture that fills no further step is reduced to the first.
+// sizeTolerance lets a slightly cropped source, such as 1916x1076, have a rendition at its own size.
+const sizeTolerance = 1.02
+
+// maxIgnoredGrowth is the ratio of areas up to which a larger picture that adds no rendition is reduced to the first.
 const maxIgnoredGrowth = 2.5
 
-// ListRenditions returns the video tracks of a source, without codec and init segment. Each fits the displayed picture,
-// without enlarging it, into the box of a ladder step, which is turned for a portrait picture. A picture between
-// two steps gets the upper one at its own size, with a bit rate between theirs: see journal/source-size-rendition.md.
+// ListRenditions returns the video tracks of a source, without codec and init
+// segment. Each fits the displayed picture, without enlarging it, into the box
+// of a ladder step, which is turned for a portrait picture.
 func ListRenditions(video *media.Video) []segment.TrackInfo {
-	tracks, _ := fitLadder(video)
-	return tracks
-}
-
-// countFilledSteps returns the number of renditions of video, without one that lies between two steps.
-func countFilledSteps(video *media.Video) int {
-	_, filledCount := fitLadder(video)
-	return filledCount
-}
-
-func fitLadder(video *media.Video) (tracks []segment.TrackInfo, filledCount int) {
 	width, height := float64(video.Width)*video.PixelAspectRatio, float64(video.Height)
 	if video.IsTransposed {
 		width, height = height, width
 	}
-	for ordinal, rendition := range segment.Renditions {
+	var tracks []segment.TrackInfo
+	for _, rendition := range segment.Renditions {
 		scale := min(float64(rendition.Width)/max(width, height), float64(rendition.Height)/min(width, height))
-		track := segment.TrackInfo{
+		if scale > sizeTolerance && len(tracks) > 0 {
+			break
+		}
+		tracks = append(tracks, segment.TrackInfo{
 			Track: rendition.Track, BitsPerSecond: rendition.BitsPerSecond, FrameRate: video.FrameRate,
 			Width: scaleDimension(width, scale), Height: scaleDimension(height, scale),
-		}
-		if scale > segment.SizeTolerance && ordinal > 0 {
-			if lower := segment.Renditions[ordinal-1]; track.Width*track.Height > tracks[ordinal-1].Width*tracks[ordinal-1].Height {
-				share := (float64(rendition.Height)/scale - float64(lower.Height)) / float64(rendition.Height-lower.Height)
-				track.BitsPerSecond = lower.BitsPerSecond + 1000*int(math.Ceil(share*float64(track.BitsPerSecond-lower.BitsPerSecond)/1000))
-				tracks = append(tracks, track)
-			}
-			return tracks, ordinal
-		}
-		tracks = append(tracks, track)
+		})
 	}
-	return tracks, len(tracks)
+	return tracks
 }
 
 // CanExtendLadder reports whether ExceedsLadder can be true for a frame of video.
 func CanExtendLadder(video *media.Video) bool {
-	return video.CanChangeSize() && video.Crop == (media.Crop{}) && countFilledSteps(video) < len(segment.Renditions)
+	return video.CanChangeSize() && video.Crop == (media.Crop{}) && len(ListRenditions(video)) < len(segment.Renditions)
 }
 
 // ExceedsLadder reports whether frame is so much larger than video that the renditions must be fitted to it.
@@ -61,7 +48,7 @@ func ExceedsLadder(video *media.Video, frame media.FrameFormat) bool {
 	}
 	enlarged := *video
 	enlarged.AdoptFormat(frame)
-	return growth > maxIgnoredGrowth || countFilledSteps(&enlarged) > countFilledSteps(video)
+	return growth > maxIgnoredGrowth || len(ListRenditions(&enlarged)) > len(ListRenditions(video))
 }
 
 // scaleDimension returns the even number nearest to length*scale that does not exceed length.

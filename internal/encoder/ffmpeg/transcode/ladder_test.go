@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/media"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 func TestListRenditions(t *testing.T) {
@@ -17,17 +16,11 @@ func TestListRenditions(t *testing.T) {
 		"[640x266 1280x534 1920x800]":  {Width: 1920, Height: 800, PixelAspectRatio: 1},
 		"[640x360 1280x718 1916x1076]": {Width: 1916, Height: 1076, PixelAspectRatio: 1},
 		"[360x640 720x1280]":           {Width: 1280, Height: 720, PixelAspectRatio: 1, Orientation: transposed},
-		"[640x360]":                    {Width: 640, Height: 360, PixelAspectRatio: 1},
-		"[480x360 640x480]":            {Width: 640, Height: 480, PixelAspectRatio: 1},
-		"[576x360 1152x720 1280x800]":  {Width: 1280, Height: 800, PixelAspectRatio: 1},
-		"[640x360 1024x576]":           {Width: 720, Height: 576, PixelAspectRatio: 64.0 / 45},
+		"[640x360]":                    {Width: 720, Height: 576, PixelAspectRatio: 64.0 / 45},
 		"[480x270]":                    {Width: 481, Height: 271, PixelAspectRatio: 1},
 	} {
 		var sizes []string
-		lowerBitrate := 0
-		for ordinal, track := range ListRenditions(&video) {
-			require.True(t, lowerBitrate < track.BitsPerSecond && track.BitsPerSecond <= segment.Renditions[ordinal].BitsPerSecond)
-			lowerBitrate = track.BitsPerSecond
+		for _, track := range ListRenditions(&video) {
 			sizes = append(sizes, fmt.Sprintf("%dx%d", track.Width, track.Height))
 		}
 		require.Equal(t, expected, fmt.Sprint(sizes))

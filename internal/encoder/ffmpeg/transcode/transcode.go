@@ -43,9 +43,6 @@ type Job struct {
 	// PadsPicture means that the track can have another aspect ratio than the video.
 	PadsPicture bool
 
-	// overlay is nil, or a NUT file with a frame for each change of the subtitles. Its time 0 is the timestamp overlayStart.
-	overlay      []byte
-	overlayStart time.Duration
 	// hasInBandHeaders puts the SPS and PPS before each keyframe.
 	hasInBandHeaders bool
 	// replacementParameters is the suffix for x264-params of a job for segment.TrackOriginal.
@@ -84,8 +81,6 @@ func (j *Job) computeFirstFrame(index uint32) int64 {
 func (j *Job) computeFrameRange(endIndex uint32) (firstFrame, endFrame int64) {
 	if j.selection != nil {
 		return j.selection.start, j.selection.end
-	} else if j.ImageFrame != nil {
-		return *j.ImageFrame, *j.ImageFrame + 1
 	}
 	return j.Part.Select(j.computeFirstFrame(j.Segments.Start), j.computeFirstFrame(endIndex))
 }

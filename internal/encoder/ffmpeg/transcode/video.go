@@ -12,7 +12,6 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/input"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/process"
-	"github.com/dimora/playhead/internal/encoder/ffmpeg/resident"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/flv"
@@ -155,9 +154,6 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input, timeRange me
 		drops.visitLine(line)
 	}
 	err := r.Runner.Run(ctx, command, func(output io.Reader) error {
-		if r.ImageFrame != nil {
-			return r.emitImage(output, damage, formats)
-		}
 		return r.emitVideoSegments(flv.NewReader(output), damage, formats, drops)
 	})
 	if _, hasExited := errors.AsType[*process.ExitError](err); hasExited {
@@ -186,23 +182,19 @@ func (r *videoRun) buildVideoCommand(command process.Command, in input.Input) pr
 			filter += "," + reportFilter
 		}
 		filter += "," + buildPictureFilter(video, in, r.format, &track, r.Runner.HasZscale()) + padFilter
-		filter += r.buildOverlayFilter(firstFrame)
-		if endFrame < r.computeFirstFrame(r.Segments.End) && !hasBFrames && r.ImageFrame == nil {
+		if endFrame < r.computeFirstFrame(r.Segments.End) && !hasBFrames {
 			// x264 gives few bits to a frame that nothing refers to. A discarded copy keeps the end of a part sharp.
 			filter += ",tpad=stop=1:stop_mode=clone"
 		}
 		return filter
 	}
-	settings := &resident.Video{IsRaw: true}
-	if r.ImageFrame == nil {
-		settings = r.buildVideoSettings(hasBFrames)
-	}
+	settings := r.buildVideoSettings(hasBFrames)
 	settings.SkipsDeblocking = container.HasNALUnits(video.Codec) && !r.PrefersQuality
 	command = r.buildEncodeCommand(command, buildFilter(true), settings)
-	command.Arguments, command.Attachment = append(process.ListFrameLogArguments(), command.Arguments...), r.overlay
+	command.Arguments = append(process.ListFrameLogArguments(), command.Arguments...)
 	source, output := resize.Size{Width: video.Width, Height: video.Height}, resize.Size{Width: track.Width, Height: track.Height}
 	if !r.PrefersQuality && needsOnlyResizing(video, r.format.conversion) && !isTransposed && padFilter == "" &&
-		r.overlay == nil && source != output && resize.IsSupported(source, output) {
+		source != output && resize.IsSupported(source, output) {
 		track.Width, track.Height, settings.OutputSize = source.Width, source.Height, &output
 	}
 	command.Request.Filter = buildFilter(!in.HasConstantFormat) // playhead-encoder never restarts its graph.
@@ -237,7 +229,6 @@ func (j *Job) buildVideoTimeRange(video *media.Video, firstFrame, endFrame int64
 		times = append(times, j.Origin+computeSamplingTime(video, number))
 	}
 	timeRange := media.TimeRange{Stream: &video.Stream, Kind: segment.KindVideo, Start: times[0], End: times[len(times)-1]}
-	timeRange.IsImage = j.ImageFrame != nil
 	if last := video.End - media.TimestampPrecision; video.IsCut && (timeRange.Start < video.Start || timeRange.End > last) {
 		timeRange.Start, timeRange.End = max(min(timeRange.Start, last), video.Start), max(min(timeRange.End, last), video.Start)
 		timeRange.End += media.TimestampPrecision / 2 // A conversion to ticks rounds down.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
-	"github.com/dimora/playhead/internal/media/subtitles"
 )
 
 const (
@@ -43,7 +42,7 @@ func BuildIndex(
 		index.DeclaredEnd = int64(ticks) + index.Timescale.ConvertToTicks(max(description.Start, 0))
 	}
 	entries := file.listStreamEntries()
-	streams := slices.Concat(description.ListMediaStreams(), description.Subtitles, description.BitmapSubtitles)
+	streams := append(description.ListMediaStreams(), description.Subtitles...)
 	for _, stream := range streams {
 		if stream.Index >= len(entries) {
 			return nil, fmt.Errorf("%w: stream %d has no track entry", container.ErrUnsupported, stream.Index)
@@ -56,10 +55,8 @@ func BuildIndex(
 			}
 		}
 		track := Track{Number: entry.getInteger(idTrackNumber), HeaderPage: pages.AddPages(buildFileHeader(scale, entry))}
-		if slices.Contains(description.Subtitles, stream) || subtitles.IsBitmapCodec(stream.Codec) {
+		if slices.Contains(description.Subtitles, stream) {
 			track.Subtitles = file.describeSubtitleTrack(stream, entry, pages)
-			track.Subtitles.AwaitsLongCues = track.Subtitles.AwaitsLongCues &&
-				(subtitles.IsSupportedCodec(stream.Codec) || track.Subtitles.IsBitmap)
 		}
 		index.Tracks[stream.Index] = track
 	}

@@ -16,7 +16,7 @@ func (i *Index) ReadCodecConfiguration(loadPage container.PageLoader, streamInde
 	}
 	page = page[parseHeader(page, 0).getEnd():]
 	entry := element(page[parseHeader(page, 0).offset:]).findChild(idTracks).findChild(idTrackEntry)
-	if entry.findChild(idContentEncodings) != nil && entry.getInteger(idTrackType) != trackTypeSubtitle {
+	if entry.findChild(idContentEncodings) != nil {
 		return nil, fmt.Errorf("%w: the packets of stream %d are compressed or encrypted", container.ErrUnsupported, streamIndex)
 	}
 	return entry.findChild(idCodecConfiguration), nil

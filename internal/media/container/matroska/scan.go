@@ -35,12 +35,6 @@ func (m *Metadata) BuildScanIndex(description *media.Description, pages *contain
 			}
 		}
 	}
-	for _, stream := range description.BitmapSubtitles {
-		if stream.Index < len(entries) {
-			number := entries[stream.Index].getInteger(idTrackNumber)
-			index.Tracks[stream.Index] = Track{Number: number, Subtitles: SubtitleTrack{IsBitmap: true}}
-		}
-	}
 	return index
 }
 
@@ -125,7 +119,7 @@ func (i *Index) NewSurvey(description *media.Description) *Survey {
 		maxDistance: i.Timescale.ConvertToTicks(media.MaxInterleaveError), tracks: i.Tracks, subtitles: map[int][]container.Sample{},
 	}
 	for streamIndex, track := range i.Tracks {
-		if track.Subtitles.AwaitsLongCues || track.Subtitles.CuePage != nil || track.Subtitles.IsBitmap {
+		if track.Subtitles.AwaitsLongCues || track.Subtitles.CuePage != nil {
 			s.subtitles[streamIndex] = nil
 		}
 	}
@@ -168,15 +162,9 @@ func (s *Survey) TakeFindings(hasAllBlocks bool) (findings Findings) {
 		if s.subtitles[streamIndex] = nil; !s.tracks[streamIndex].Subtitles.AwaitsLongCues {
 			continue
 		}
-		for number, block := range blocks {
-			end := block.PTS + block.Duration
-			if isBitmap := s.tracks[streamIndex].Subtitles.IsBitmap; isBitmap && number+1 < len(blocks) {
-				end = blocks[number+1].PTS
-			} else if isBitmap {
-				end = math.MaxInt64
-			}
+		for _, block := range blocks {
 			// A search backwards from the end of the block must reach it.
-			index, _ := slices.BinarySearchFunc(checkpoints, end,
+			index, _ := slices.BinarySearchFunc(checkpoints, block.PTS+block.Duration,
 				func(checkpoint container.Sample, ticks int64) int { return cmp.Compare(checkpoint.PTS, ticks) })
 			if index == len(checkpoints) && !hasAllBlocks ||
 				checkpoints[min(index, len(checkpoints)-1)].Offset-block.Offset > container.SearchBytes {
@@ -213,9 +201,8 @@ func (i *Index) AddFindings(findings Findings) (hasChanged bool) {
 
 // Complete adds the findings of all blocks, so that no search assumes anything. It marks only audio that a search would miss.
 func (i *Index) Complete(
-	reader *container.Reader, pages *container.Pages, description *media.Description, findings Findings,
+	reader *container.Reader, loadPage container.PageLoader, description *media.Description, findings Findings,
 ) (err error) {
-	loadPage := pages.LoadPage
 	findings.DisplacedStreams = slices.DeleteFunc(findings.DisplacedStreams, func(streamIndex int) bool {
 		ordinal := slices.IndexFunc(description.Audio, func(audio *media.Audio) bool { return audio.Index == streamIndex })
 		mayAssume, searchErr := i.MayAssumeGap(reader, loadPage, &description.Audio[ordinal].Stream)
@@ -223,15 +210,8 @@ func (i *Index) Complete(
 		return !mayAssume && searchErr == nil
 	})
 	i.AddFindings(findings)
-	for _, streamIndex := range slices.Sorted(maps.Keys(i.Tracks)) {
-		track := i.Tracks[streamIndex]
-		if track.Subtitles.AwaitsLongCues = false; track.Subtitles.IsBitmap {
-			var blocks container.SampleEncoder
-			for _, block := range findings.subtitles[streamIndex] {
-				blocks.AddSample(block)
-			}
-			track.Subtitles.LongCues, track.Subtitles.BlockPage = nil, new(pages.AddPages(blocks.Page))
-		} else if track.Subtitles.CuePage != nil && err == nil {
+	for streamIndex, track := range i.Tracks {
+		if track.Subtitles.AwaitsLongCues = false; track.Subtitles.CuePage != nil && err == nil {
 			track.Subtitles.LongCues, err = i.listUnindexedSubtitles(loadPage, track.Subtitles, findings.subtitles[streamIndex])
 		}
 		i.Tracks[streamIndex] = track

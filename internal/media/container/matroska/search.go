@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -38,9 +37,6 @@ func (s *trackSearch) getStart() int64 { return s.index.Timescale.ConvertToTicks
 // findSamples returns the result of a container.Selection over all blocks of the track.
 // It omits an audio block that precedes the time range by a long gap.
 func (s *trackSearch) findSamples() ([]container.Sample, error) {
-	if keyframe, err := s.findImageKeyframe(); keyframe != nil || err != nil {
-		return keyframe, err
-	}
 	samples, err := s.findSamplesNearCluster()
 	if problem.GetCode(err) != problem.SourceDamaged || s.timeRange.Kind != segment.KindAudio {
 		return samples, err
@@ -57,36 +53,6 @@ func (s *trackSearch) findSamples() ([]container.Sample, error) {
 		}
 	}
 	return samples, err
-}
-
-// findImageKeyframe returns the cued keyframe for media.TimeRange.IsImage, or nil. It saves the reads of the next 16 blocks.
-func (s *trackSearch) findImageKeyframe() ([]container.Sample, error) {
-	const maxDelay, usualKeyframeBytes = 30 * time.Millisecond, 128 << 10
-	if !s.timeRange.IsImage || s.timeRange.End != s.timeRange.Start || s.index.CuePage == nil {
-		return nil, nil
-	}
-	page, err := s.loadPage(*s.index.CuePage)
-	cues := slices.Collect(container.DecodeSamples(page))
-	// Only cues in order show that no timestamp among them is an outlier.
-	next := slices.IndexFunc(append(cues, container.Sample{PTS: math.MaxInt64}), func(cue container.Sample) bool {
-		return cue.PTS > s.getStart()
-	})
-	if next <= 0 || !slices.IsSortedFunc(cues, func(a, b container.Sample) int { return cmp.Compare(a.Offset, b.Offset) }) ||
-		!slices.IsSortedFunc(cues, func(a, b container.Sample) int { return cmp.Compare(a.PTS, b.PTS) }) {
-		return nil, err
-	}
-	cue := cues[next-1]
-	extent := container.Extent{Offset: cue.Offset, Start: s.index.Timescale.ConvertToDuration(cue.PTS)}
-	if s.timeRange.Start-extent.Start > maxDelay {
-		return nil, nil
-	}
-	s.reader.PlanReads(container.Sample{Offset: cue.Offset, Size: usualKeyframeBytes})
-	excerpt, err := s.index.FindExtentStart(s.reader, s.timeRange.Stream.Index, extent)
-	if err != nil || len(excerpt.Samples) == 0 || excerpt.Samples[0].PTS != cue.PTS {
-		return nil, err
-	}
-	s.reader.PlanReads(excerpt.Samples...)
-	return excerpt.Samples, nil
 }
 
 // bisectTrack returns one of the track's last keyframes before the start time and the offset of a cluster before it, or nil.

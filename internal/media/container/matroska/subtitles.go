@@ -7,7 +7,6 @@ import (
 	"compress/zlib"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,10 +40,6 @@ type SubtitleTrack struct {
 	AwaitsLongCues bool               `json:",omitempty" output:"-"`
 	// Compression is the ContentCompression element, or nil.
 	Compression []byte
-	// IsBitmap means that each block lasts until the next. CuePage is then nil with AwaitsLongCues.
-	IsBitmap bool `json:",omitempty"`
-	// BlockPage holds every block of a bitmap track, after a probe that has read them all.
-	BlockPage *uint32 `json:",omitempty" output:"-"`
 }
 
 // describeSubtitleTrack also corrects stream.Codec from the TrackEntry entry.
@@ -55,18 +50,14 @@ func (m *Metadata) describeSubtitleTrack(stream *media.Stream, entry element, pa
 	// The format requires no cue point for a subtitle. ffmpeg writes one for each, which holds while the checksum
 	// of its cues matches. The statistics of other muxers state the number of blocks.
 	page := m.encodeCues(entry.getInteger(idTrackNumber))
-	track.IsBitmap = subtitles.IsBitmapCodec(stream.Codec)
 	cueCount := len(slices.DeleteFunc(slices.Collect(container.DecodeSamples(page)),
-		func(cue container.Sample) bool { return cue.Duration == 0 && !track.IsBitmap }))
+		func(cue container.Sample) bool { return cue.Duration == 0 }))
 	isCounted := m.listTrackTags(entry)["NUMBER_OF_FRAMES"] == strconv.Itoa(cueCount)
 	if cueCount > 0 && (isCounted || strings.HasPrefix(m.elements[idInfo].getText(idMuxingApp), "Lavf")) {
 		track.CuePage = new(pages.AddPages(page))
 	}
-	track.AwaitsLongCues = m.fileSize > container.SearchBytes &&
+	track.AwaitsLongCues = m.fileSize > container.SearchBytes && subtitles.IsSupportedCodec(stream.Codec) &&
 		(track.CuePage == nil || !isCounted && !m.elements[idCues].hasValidChecksum())
-	if track.IsBitmap && track.AwaitsLongCues {
-		track.CuePage = nil
-	}
 	const blockScope = 1
 	for encoding := range entry.findChild(idContentEncodings).listChildren(idContentEncoding) {
 		if cmp.Or(encoding.getInteger(idContentEncodingScope), blockScope)&blockScope == 0 {
@@ -116,38 +107,32 @@ func (t SubtitleTrack) decompressPayload(payload []byte) (packet []byte, err err
 	return packet, nil
 }
 
-// ReadBlockAddition returns the first BlockAdditional that follows the block of sample in its group, or nil.
-func ReadBlockAddition(reader *container.Reader, sample container.Sample) ([]byte, error) {
-	const idBlockAdditions, idBlockMore, idBlockAdditional = 0x75A1, 0xA6, 0xA5
-	for offset := sample.Offset + sample.Size; ; {
-		data, err := reader.ReadAtMost(offset, maxHeaderBytes)
-		next := parseHeader(data, offset)
-		if err == nil && next.id == idBlockAdditions && next.size <= maxSubtitleBytes {
-			data, err = reader.ReadRange(next.offset, next.size)
-			return element(data).findChild(idBlockMore).findChild(idBlockAdditional), err
-		} else if offset = next.getEnd(); err != nil || next.id != idBlockDuration && next.id != idReferenceBlock {
-			return nil, err
-		}
-	}
-}
-
 // findSubtitleExcerpt returns the blocks that start in timeRange, and the earlier ones that can last into it.
-// Those of a bitmap track are consecutive, and include the last one before timeRange.
 func (i *Index) findSubtitleExcerpt(
 	reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange,
 ) (*container.Excerpt, error) {
 	track := i.Tracks[timeRange.Stream.Index]
 	search := subtitleSearch{
-		index: i, reader: reader, trackNumber: track.Number, knownTimes: map[int64]bool{}, isBitmap: track.Subtitles.IsBitmap,
+		index: i, reader: reader, trackNumber: track.Number, knownTimes: map[int64]bool{},
 		start: i.Timescale.ConvertToTicks(timeRange.Start - subtitleMargin), end: i.Timescale.ConvertToTicks(timeRange.End),
 	}
-	isComplete, err := search.addTrackBlocks(track.Subtitles, loadPage)
-	if !isComplete && i.OnSearchLimit != nil {
-		i.OnSearchLimit(timeRange)
+	offset, err := i.findCluster(reader, loadPage, search.start)
+	if err == nil && track.Subtitles.CuePage != nil {
+		var page []byte
+		if page, err = loadPage(*track.Subtitles.CuePage); err == nil {
+			err = search.addIndexedBlocks(page, offset)
+		}
 	}
-	search.samples = append(search.samples, search.selectCurrent(slices.Clone(track.Subtitles.LongCues))...)
-	if search.isBitmap {
-		search.samples = search.selectCurrent(search.samples)
+	if err == nil && (track.Subtitles.CuePage == nil || track.Subtitles.AwaitsLongCues) {
+		var isComplete bool
+		if isComplete, err = search.addUnindexedBlocks(offset); !isComplete && i.OnSearchLimit != nil {
+			i.OnSearchLimit(timeRange)
+		}
+	}
+	for _, cue := range track.Subtitles.LongCues {
+		if cue.PTS <= search.end && cue.PTS+cue.Duration > search.start {
+			search.samples = append(search.samples, cue)
+		}
 	}
 	slices.SortFunc(search.samples, func(a, b container.Sample) int { return cmp.Compare(a.Offset, b.Offset) })
 	return &container.Excerpt{
@@ -165,40 +150,6 @@ type subtitleSearch struct {
 	samples     []container.Sample
 	// knownTimes holds the times of samples.
 	knownTimes map[int64]bool
-	isBitmap   bool
-}
-
-// selectCurrent returns those of blocks that can be shown between s.start and s.end.
-func (s *subtitleSearch) selectCurrent(blocks []container.Sample) []container.Sample {
-	latest := int64(math.MinInt64)
-	for _, block := range blocks {
-		if block.PTS <= s.start {
-			latest = max(latest, block.PTS)
-		}
-	}
-	return slices.DeleteFunc(blocks, func(block container.Sample) bool {
-		return block.PTS > s.end || s.isBitmap && block.PTS < latest || !s.isBitmap && block.PTS+block.Duration <= s.start
-	})
-}
-
-// addTrackBlocks reports false if its search has ended at its limit.
-func (s *subtitleSearch) addTrackBlocks(track SubtitleTrack, loadPage container.PageLoader) (isComplete bool, _ error) {
-	if track.BlockPage != nil {
-		page, err := loadPage(*track.BlockPage)
-		s.samples = slices.Collect(container.DecodeSamples(page))
-		return true, err
-	}
-	offset, err := s.index.findCluster(s.reader, loadPage, s.start)
-	if err == nil && track.CuePage != nil {
-		var page []byte
-		if page, err = loadPage(*track.CuePage); err == nil {
-			err = s.addIndexedBlocks(page, offset)
-		}
-	}
-	if err != nil || track.CuePage != nil && !track.AwaitsLongCues {
-		return true, err
-	}
-	return s.addUnindexedBlocks(offset)
 }
 
 // addBlocks adds the blocks from the cluster at offset on, until the track has passed s.end or isNeeded is false for a block.
@@ -229,8 +180,8 @@ func (s *subtitleSearch) addBlocksUntil(offset, end int64, isPending func(contai
 // addIndexedBlocks adds the blocks after the cluster at offset, and those whose cue points in page last beyond s.start.
 func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
 	err := s.addBlocksUntil(offset, s.end, func(container.Sample) bool { return false })
-	for _, cue := range s.selectCurrent(slices.Collect(container.DecodeSamples(page))) {
-		if err == nil && !s.knownTimes[cue.PTS] {
+	for cue := range container.DecodeSamples(page) {
+		if err == nil && cue.PTS <= s.end && cue.PTS+cue.Duration > s.start && !s.knownTimes[cue.PTS] {
 			err = s.addBlocksUntil(cue.Offset, cue.PTS, func(sample container.Sample) bool {
 				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < container.SearchBytes
 			})
@@ -240,16 +191,12 @@ func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
 }
 
 // addUnindexedBlocks reads up to container.SearchBytes in each direction from the cluster at offset.
-// It reports whether it has reached the first cluster, or the block of a bitmap track that replaces all earlier ones.
+// It reports whether it has reached the first cluster.
 func (s *subtitleSearch) addUnindexedBlocks(offset int64) (isComplete bool, _ error) {
 	isNear := func(sample container.Sample) bool { return sample.Offset-offset < container.SearchBytes }
 	err := s.addBlocksUntil(offset, s.end, isNear)
 	high := offset
-	hasAllBlocks := func() bool {
-		return high <= s.index.FirstCluster ||
-			s.isBitmap && slices.ContainsFunc(s.samples, func(block container.Sample) bool { return block.PTS <= s.start })
-	}
-	for err == nil && !hasAllBlocks() && offset-high < container.SearchBytes {
+	for err == nil && high > s.index.FirstCluster && offset-high < container.SearchBytes {
 		var cluster container.Sample
 		if cluster, err = s.index.findClusterBefore(s.reader, high, offset-high); err == nil {
 			s.reader.PlanReads(container.Sample{Offset: cluster.Offset, Size: high - cluster.Offset})
@@ -257,5 +204,5 @@ func (s *subtitleSearch) addUnindexedBlocks(offset int64) (isComplete bool, _ er
 		}
 		high = cluster.Offset
 	}
-	return hasAllBlocks(), err
+	return high <= s.index.FirstCluster, err
 }

@@ -35,8 +35,6 @@ func (i Index) ReadCodecConfiguration(loadPage container.PageLoader, streamIndex
 		return configuration, nil
 	} else if record := entries.findBox("Opus").skipBytes(audioEntryBytes[0]).findBox("dOps"); record != nil {
 		return record, nil
-	} else if entry := entries.findBox("tx3g"); entry != nil {
-		return entry, nil
 	}
 	return nil, fmt.Errorf("%w: stream %d has no known unencrypted sample entry", container.ErrUnsupported, streamIndex)
 }

@@ -72,7 +72,7 @@ func Open(directory string) (*Log, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncPath(filepath.Dir(directory)); err != nil {
+	if err := syncDirectory(filepath.Dir(directory)); err != nil {
 		return nil, err
 	}
 	log := &Log{
@@ -204,10 +204,10 @@ func getAllocatedBytes(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Stat_t).Blocks * unix.S_BLKSIZE
 }
 
-func syncPath(path string) error {
-	file, err := os.Open(path)
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

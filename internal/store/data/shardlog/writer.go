@@ -184,7 +184,7 @@ func (w *writer) createFile() (err error) {
 		// A file system without direct I/O refuses the flag and takes the same writes buffered.
 		_, _ = unix.FcntlInt(w.file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	}
-	return syncPath(w.log.directory)
+	return syncDirectory(w.log.directory)
 }
 
 func (w *writer) closeFile() {

@@ -174,9 +174,6 @@ func (n *Node) Close() error {
 // GetIndex returns the local index, which may lag behind the leader's.
 func (n *Node) GetIndex() *index.Index { return n.storage.Index }
 
-// GetClusterID returns the cluster that the directory belongs to, or 0 if it is empty.
-func (n *Node) GetClusterID() uint64 { return n.storage.GetClusterID() }
-
 // GetStatus returns a status that is at most one tick old, without blocking.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
 

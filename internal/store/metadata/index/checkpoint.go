@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -82,31 +81,6 @@ func (c *Checkpoint) OpenFile(name string) (vfs.File, error) {
 		return nil, fmt.Errorf("the checkpoint has no file %q", name)
 	}
 	return c.config.FS.Open(c.config.Join(name).Directory)
-}
-
-// ExportChunks passes each file to send, in one or more chunks and without its ModificationTime.
-// It closes the checkpoint before the first call, so that a slow receiver delays no purge.
-func (c *Checkpoint) ExportChunks(send func(file File, data []byte) error) error {
-	const chunkBytes = 1 << 20
-	inputs := make([]vfs.File, len(c.Files))
-	for offset, file := range c.Files {
-		input, err := c.OpenFile(file.Name)
-		if err != nil {
-			return errors.Join(err, c.Close())
-		}
-		defer input.Close()
-		inputs[offset] = input
-	}
-	err := c.Close()
-	for offset, file := range c.Files {
-		for start := int64(0); err == nil && start < max(file.Size, 1); start += chunkBytes {
-			data := make([]byte, min(file.Size-start, chunkBytes))
-			if _, err = io.ReadFull(inputs[offset], data); err == nil {
-				err = send(File{Name: file.Name, Size: file.Size}, data)
-			}
-		}
-	}
-	return err
 }
 
 // CheckFile verifies the checksums of an element of Files. After a mismatch the node rebuilds its index.

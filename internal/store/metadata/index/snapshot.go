@@ -32,9 +32,6 @@ type SnapshotWriter struct {
 	config       database.Config
 	source       model.NodeID
 	files        []File
-	// output is the incomplete file of AppendChunk, and remainingBytes is what it lacks.
-	output         vfs.File
-	remainingBytes int64
 }
 
 // NewSnapshotWriter deletes the received files that are not among files. Only one writer may be in use.
@@ -50,8 +47,8 @@ func (x *Index) NewSnapshotWriter(source model.NodeID, files []File) (*SnapshotW
 		isUnused[name] = true
 	}
 	for _, file := range files {
-		if err := checkFileName(file.Name); err != nil {
-			return nil, err
+		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) {
+			return nil, fmt.Errorf("the snapshot has a file %q, expected a name without a directory", file.Name)
 		}
 		if name := w.formatReceivedName(file); isUnused[name] {
 			delete(isUnused, name)
@@ -63,38 +60,6 @@ func (x *Index) NewSnapshotWriter(source model.NodeID, files []File) (*SnapshotW
 		err = errors.Join(err, fs.RemoveAll(w.config.Join(name).Directory))
 	}
 	return w, err
-}
-
-func checkFileName(name string) error {
-	if !filepath.IsLocal(name) || name != filepath.Base(name) {
-		return fmt.Errorf("the snapshot has a file %q, expected a name without a directory", name)
-	}
-	return nil
-}
-
-// AppendChunk writes the next result of Checkpoint.ExportChunks, for a writer that was created without files.
-func (w *SnapshotWriter) AppendChunk(file File, data []byte) (err error) {
-	if w.output == nil {
-		if err := checkFileName(file.Name); err != nil {
-			return err
-		} else if w.output, err = w.CreateFile(file); err != nil {
-			return err
-		}
-		w.files, w.remainingBytes = append(w.files, file), file.Size
-	}
-	w.remainingBytes -= int64(len(data))
-	if _, err := w.output.Write(data); err != nil || w.remainingBytes > 0 {
-		return err
-	}
-	defer func() { w.output = nil }()
-	return w.FinishFile(file, w.output)
-}
-
-// Close releases the incomplete file of AppendChunk, if there is one.
-func (w *SnapshotWriter) Close() {
-	if w.output != nil {
-		_ = w.output.Close()
-	}
 }
 
 func (w *SnapshotWriter) formatReceivedName(file File) string {

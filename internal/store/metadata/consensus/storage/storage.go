@@ -160,22 +160,6 @@ func (s *Storage) AlignUpdate(update *raftlog.Update) {
 	update.HardState.Commit = max(update.HardState.Commit, applied.Index)
 }
 
-// AdoptRestoredIndex gives a new directory, whose index was installed from a backup, the log of a member that has applied it.
-// An empty entry, termGap terms later, forks the history, so that the node never copies the log of one that has other data.
-func (s *Storage) AdoptRestoredIndex(termGap uint64) error {
-	state := s.Index.GetState()
-	_, _, err := s.Index.Apply([]index.LogEntry{{Index: state.AppliedIndex + 1, Term: state.AppliedTerm + termGap}})
-	if err := errors.Join(err, s.Index.Flush()); err != nil {
-		return err
-	}
-	state = s.Index.GetState()
-	update := raftlog.Update{History: state.GetHistory(), HardState: raftlog.HardState{
-		Lost: state.LostNodes &^ model.NewNodeSet(s.config.ID), Generation: state.Generations[s.config.ID],
-	}}
-	s.AlignUpdate(&update)
-	return errors.Join(s.RecordClusterID(), s.Log.Save(update))
-}
-
 // Scrub checks the files of the index and of log, a past or present value of Log. It may run concurrently with Repair.
 // CheckDamage then returns the damage, unless no peer could replace the files.
 func (s *Storage) Scrub(log *raftlog.Log, throttle func(byteCount int) error) error {
