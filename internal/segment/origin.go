@@ -44,6 +44,18 @@ func (t TitleRef) DeriveSubtitleVersion(sidecarRevision, profile string) TitleRe
 	return NewTitleRef(t.ID, revision, profile, t.Generation.GetSeries().GetFirstGeneration())
 }
 
+// FindParentVersion reverses DeriveSubtitleVersion. It fails if t is no result of that.
+func (t TitleRef) FindParentVersion(profile string) (parent TitleRef, isFound bool) {
+	const maxGenerationCount = 1 << 16
+	elements, first := strings.Split(t.Revision, revisionSeparator), t.Generation.GetSeries().GetFirstGeneration()
+	for generation := first; len(elements) == 3 && generation-first < maxGenerationCount; generation++ {
+		if parent = NewTitleRef(t.ID, elements[0], profile, generation); parent.Version.String() == elements[1] {
+			return parent, true
+		}
+	}
+	return TitleRef{}, false
+}
+
 // GetSourceRevision returns the revision of the title's file.
 func (t TitleRef) GetSourceRevision() string {
 	revision, _, _ := strings.Cut(t.Revision, revisionSeparator)

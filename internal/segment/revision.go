@@ -1,5 +1,7 @@
 package segment
 
+import "encoding/json"
+
 // A version has its first manifest at index 0 of TrackManifest. A later one has the same output and its own index pages,
 // and the one with the highest index is in effect. Indexes 1 to 3 hold those of the releases up to c36299b.
 const (
@@ -24,6 +26,19 @@ func (m *Manifest) GetIndexPageKey(title TitleVersion, page uint32) Key {
 		return title.Key(TrackSourceIndex, m.PageBundles[page])
 	}
 	return title.Key(TrackSourceIndex, m.Index*maxPagesPerProbe+page)
+}
+
+// IsIndexed reports whether the manifest is that of an index pass.
+func (m *Manifest) IsIndexed() bool { return m.Index >= IndexedManifestIndex }
+
+// IsComplete reports whether the probe has read every readable packet, as an index pass does, and a current probe of a
+// small source. It parses EncoderData, unless IsIndexed.
+func (m *Manifest) IsComplete() bool {
+	if m.IsIndexed() {
+		return true
+	}
+	var encoderData struct{ IsComplete bool }
+	return !m.IsOutdated() && json.Unmarshal(m.EncoderData, &encoderData) == nil && encoderData.IsComplete
 }
 
 // IsOutdated reports whether the manifest needs an upgrade before a segment is published under it.

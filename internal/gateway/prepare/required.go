@@ -25,7 +25,7 @@ func (p *Preparer) HasCompleteProbe(ctx context.Context, id string, version segm
 	manifest, err := p.Titles.GetManifest(ctx, id, version, func() error { return model.ErrNotFound })
 	if errors.Is(err, model.ErrNotFound) {
 		return false, nil
-	} else if err != nil || manifest.Index == segment.IndexedManifestIndex {
+	} else if err != nil || manifest.IsIndexed() {
 		return err == nil, err
 	}
 	readiness := p.View.AcquireTitle(id, version)
