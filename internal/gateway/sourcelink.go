@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/gateway/health"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	maxSourceDisagreementCount = 8 * checksPerStatus
 )
 
-// newSourceLinkCheck returns an isReachable that is false if this gateway cannot read the source, while another is healthy.
+// newSourceLinkCheck returns an isReachable that is false if this gateway cannot read the source, while another can.
 // Without that evidence the source may be down for all.
 func newSourceLinkCheck(
 	ctx context.Context, isReadable func() bool, getStatus func(context.Context) (client.Status, error),
@@ -25,8 +26,9 @@ func newSourceLinkCheck(
 			hasHealthyGateway = false
 		} else if checkCount%checksPerStatus == 0 {
 			status, _ := getStatus(ctx) // Without a scheduler it lists no gateway.
-			hasHealthyGateway = slices.ContainsFunc(status.Nodes,
-				func(node client.Node) bool { return node.Role == "gateway" && node.IsHealthy })
+			hasHealthyGateway = slices.ContainsFunc(status.Nodes, func(node client.Node) bool {
+				return node.Role == "gateway" && (node.IsHealthy || node.IsRunning && !health.IsSourceFault(node.Detail))
+			})
 		}
 		if disagreementCount++; !hasHealthyGateway {
 			disagreementCount = 0

@@ -27,3 +27,18 @@ func TestAnUnreadableSourceIsolatesAGatewayOnlyBesideAHealthyOne(t *testing.T) {
 		require.True(t, checkLink())
 	}
 }
+
+func TestGatewayWithAnotherFaultShowsThatTheSourceIsReadable(t *testing.T) {
+	for detail, isIsolated := range map[string]bool{
+		"--token-jwks has been unreadable": true, "answers with internal: failure": true,
+		"cannot read the source: timeout": false, "answers with source_unavailable: timeout": false,
+	} {
+		checkLink := newSourceLinkCheck(t.Context(), func() bool { return false }, func(context.Context) (client.Status, error) {
+			return client.Status{Nodes: []client.Node{{Role: "gateway"}, {Role: "gateway", IsRunning: true, Detail: detail}}}, nil
+		})
+		for range maxSourceDisagreementCount + checksPerStatus {
+			checkLink()
+		}
+		require.Equal(t, !isIsolated, checkLink(), detail)
+	}
+}

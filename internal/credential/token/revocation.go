@@ -19,11 +19,15 @@ const (
 	revocationInterval = time.Second
 	// maxRevocationAge is the time within which a new line applies. A snapshot is older only after a pause or a slow read.
 	maxRevocationAge = 2 * revocationInterval
+	// revocationReadTimeout is the time after which a read counts as hung.
+	revocationReadTimeout = 5 * time.Second
 )
 
 // revocationPattern captures the claim, the rest of the line, and that rest without quotes, a final separator or a comment.
 // Both are revoked, because a value can contain those characters.
 var revocationPattern = regexp.MustCompile(`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(["']?(.+?)["']?\s*[,;]?(?:\s+#.*)?)$`)
+
+var valueSeparatorPattern = regexp.MustCompile(`[,;]?\s+`)
 
 // revocation is the name and the value of a claim.
 type revocation struct{ claim, value string }
@@ -34,8 +38,8 @@ type revocationSnapshot struct {
 	readAt  time.Time
 	// superseded is closed when the next read, or followFile, has ended.
 	superseded chan struct{}
-	// waitOnce limits the delay that a hung file causes to one timeout.
-	waitOnce sync.Once
+	// getWaitEnd limits the delay that a hung file causes to one timeout, which starts at the first call.
+	getWaitEnd func() time.Time
 }
 
 // revocationList follows a file with one revocation on each line.
@@ -54,6 +58,12 @@ func (l *revocationList) readEntries() (map[revocation]bool, error) {
 		if match := revocationPattern.FindStringSubmatch(line); match != nil {
 			claim := strings.ToLower(match[1])
 			entries[revocation{claim, match[2]}], entries[revocation{claim, match[3]}] = true, true
+			// Without quotes, "ada bob" can be one value or a list.
+			if !strings.ContainsAny(match[2][:1], `"'`) {
+				for _, value := range valueSeparatorPattern.Split(match[3], -1) {
+					entries[revocation{claim, value}] = value != ""
+				}
+			}
 		} else if err == nil {
 			err = fmt.Errorf(`%s, line %d: expected "sub VALUE" or "jti VALUE"`, l.path, number)
 		}
@@ -61,8 +71,37 @@ func (l *revocationList) readEntries() (map[revocation]bool, error) {
 	return entries, err
 }
 
+// revocationRead is the result of a readEntries that began at startedAt.
+type revocationRead struct {
+	entries   map[revocation]bool
+	startedAt time.Time
+	err       error
+}
+
+// readUntilAnswered abandons a read that hangs, because the path may lead to another mount by then. Each such read keeps
+// a thread, so the timeout doubles.
+func (l *revocationList) readUntilAnswered(ctx context.Context) (revocationRead, error) {
+	for timeout := revocationReadTimeout; ; timeout *= 2 {
+		reads, startedAt := make(chan revocationRead, 1), time.Now()
+		go func() {
+			entries, err := l.readEntries()
+			reads <- revocationRead{entries, startedAt, err}
+		}()
+		select {
+		case read := <-reads:
+			return read, nil
+		case <-ctx.Done():
+			return revocationRead{}, ctx.Err()
+		case <-time.After(timeout):
+		}
+	}
+}
+
 func (l *revocationList) storeSnapshot(entries map[revocation]bool, readAt time.Time) {
-	snapshot := &revocationSnapshot{entries: entries, readAt: readAt, superseded: make(chan struct{})}
+	snapshot := &revocationSnapshot{
+		entries: entries, readAt: readAt, superseded: make(chan struct{}),
+		getWaitEnd: sync.OnceValue(func() time.Time { return time.Now().Add(maxRevocationAge) }),
+	}
 	if previous := l.snapshot.Swap(snapshot); previous != nil {
 		close(previous.superseded)
 	}
@@ -73,9 +112,11 @@ func (l *revocationList) storeSnapshot(entries map[revocation]bool, readAt time.
 func (l *revocationList) followFile(ctx context.Context, logger *slog.Logger) {
 	defer func() { close(l.snapshot.Load().superseded) }()
 	for previous := l.snapshot.Load().entries; wait.Sleep(ctx, revocationInterval) == nil; {
-		readAt := time.Now()
-		current, err := l.readEntries()
-		fault := ""
+		read, err := l.readUntilAnswered(ctx)
+		if err != nil {
+			return
+		}
+		current, err, fault := read.entries, read.err, ""
 		if err != nil {
 			fault = fmt.Sprintf("--revoked-tokens: %v", err)
 			maps.Copy(current, l.snapshot.Load().entries)
@@ -85,24 +126,32 @@ func (l *revocationList) followFile(ctx context.Context, logger *slog.Logger) {
 		}
 		union := maps.Clone(previous)
 		maps.Copy(union, current)
-		l.storeSnapshot(union, readAt)
+		l.storeSnapshot(union, read.startedAt)
 		previous = current
 	}
 }
 
-// checkGrant waits for the next read if mayWait and the snapshot is too old: after a pause, requests can run before followFile.
-func (l *revocationList) checkGrant(grant Grant, mayWait bool) error {
+// describeFault returns "" unless a revocation may be missing.
+func (l *revocationList) describeFault() string {
+	if snapshot := l.snapshot.Load(); snapshot != nil && time.Since(snapshot.readAt) > revocationInterval+revocationReadTimeout {
+		return fmt.Sprintf("--revoked-tokens: read %s: no answer within %s", l.path, revocationReadTimeout)
+	}
+	fault, _ := l.fault.Load().(string)
+	return fault
+}
+
+// checkGrant waits for the next read if the snapshot is too old, unless deadline is zero: after a pause, requests can run
+// before followFile.
+func (l *revocationList) checkGrant(grant Grant, deadline time.Time) error {
 	snapshot := l.snapshot.Load()
 	if snapshot == nil || grant.Subject == "" && grant.ID == "" {
 		return nil
 	}
-	for awaited := (*revocationSnapshot)(nil); mayWait && snapshot != awaited && time.Since(snapshot.readAt) > maxRevocationAge; {
-		snapshot.waitOnce.Do(func() {
-			select {
-			case <-snapshot.superseded:
-			case <-time.After(maxRevocationAge):
-			}
-		})
+	var awaited *revocationSnapshot
+	for !deadline.IsZero() && snapshot != awaited && time.Since(snapshot.readAt) > maxRevocationAge {
+		if err := awaitRefresh(snapshot.superseded, snapshot.getWaitEnd(), deadline); err != nil {
+			return err
+		}
 		awaited, snapshot = snapshot, l.snapshot.Load()
 	}
 	if snapshot.entries[revocation{"sub", grant.Subject}] || snapshot.entries[revocation{"jti", grant.ID}] {

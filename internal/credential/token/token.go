@@ -4,6 +4,7 @@ package token
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -35,8 +36,11 @@ var (
 	ErrMissing = errors.New("the request has no token")
 	ErrExpired = errors.New("the token has expired")
 	ErrInvalid = errors.New("the token is invalid")
+	// ErrUndecided means that the caller's deadline came before the key set or the revocations that the answer needs.
+	ErrUndecided = errors.New("the token's key or revocation is still being looked up")
 
 	errRevoked        = fmt.Errorf("%w: it has been revoked", ErrInvalid)
+	errCriticalHeader = fmt.Errorf(`%w: it has a "crit" header, and no extension is supported`, ErrInvalid)
 	errOtherAlgorithm = fmt.Errorf("%w: its algorithm is not HS256 with --token-keys, or one of %s with --token-jwks",
 		ErrInvalid, providerAlgorithms)
 )
@@ -49,6 +53,26 @@ type claims struct {
 	Title     string           `json:"title,omitempty"`
 	Directory jwt.ClaimStrings `json:"directory,omitempty"`
 	Scope     any              `json:"scope,omitempty"`
+}
+
+// UnmarshalJSON ignores a claim such as "Scope": names are case-sensitive by RFC 7519, section 7.3.
+func (c *claims) UnmarshalJSON(object []byte) error {
+	return decodeExactMembers(object, map[string]any{
+		"iss": &c.Issuer, "sub": &c.Subject, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore, "jti": &c.ID,
+		"title": &c.Title, "directory": &c.Directory, "scope": &c.Scope,
+	})
+}
+
+// decodeExactMembers decodes each member of object that has a name in targets. For a struct, encoding/json would ignore case.
+func decodeExactMembers(object []byte, targets map[string]any) error {
+	var members map[string]json.RawMessage
+	err := json.Unmarshal(object, &members)
+	for name, target := range targets {
+		if member, exists := members[name]; exists {
+			err = errors.Join(err, json.Unmarshal(member, target))
+		}
+	}
+	return err
 }
 
 // Keys signs with its first secret and verifies with any. It is safe for concurrent use.
@@ -110,6 +134,9 @@ func parseGrant(parser *jwt.Parser, text string, findKey jwt.Keyfunc) (Grant, er
 	hasValidAlgorithm := false
 	parsed, err := parser.ParseWithClaims(text, &payload, func(parsed *jwt.Token) (any, error) {
 		hasValidAlgorithm = true
+		if _, hasExtensions := parsed.Header["crit"]; hasExtensions {
+			return nil, errCriticalHeader
+		}
 		return findKey(parsed)
 	})
 	if err != nil {
@@ -141,6 +168,10 @@ func convertParseError(err error, hasValidAlgorithm bool) error {
 		return fmt.Errorf("%w: it is not a well-formed JWT", ErrInvalid)
 	case !hasValidAlgorithm:
 		return errOtherAlgorithm
+	case errors.Is(err, errCriticalHeader):
+		return errCriticalHeader
+	case errors.Is(err, ErrUndecided):
+		return ErrUndecided
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return ErrExpired
 	case errors.Is(err, jwt.ErrTokenInvalidIssuer):

@@ -82,6 +82,30 @@ func TestRejectedTokens(t *testing.T) {
 	}
 }
 
+func TestClaimNamesAreCaseSensitive(t *testing.T) {
+	keys := loadKeys(t, testSecret)
+	claims := strings.Replace(validClaims, "}", `,"sub":"ada","jti":"7"}`, 1)
+	expected, err := keys.Verify(signClaims("HS256", testSecret, claims))
+	require.NoError(t, err)
+	for _, member := range []string{
+		`"Scope":"operator"`, `"\u017fcope":"operator"`, `"DIRECTORY":"*"`, `"Sub":"sales"`, `"Jti":"8"`, `"Title":7`, `"Exp":1`,
+	} {
+		grant, err := keys.Verify(signClaims("HS256", testSecret, strings.Replace(claims, "}", ","+member+"}", 1)))
+		require.NoError(t, err, member)
+		require.Equal(t, expected, grant, member)
+	}
+	for _, name := range []string{"aud", "exp", "title"} {
+		_, err := keys.Verify(signClaims("HS256", testSecret, strings.Replace(claims, name, strings.ToUpper(name), 1)))
+		require.ErrorIs(t, err, ErrInvalid, name)
+	}
+}
+
+func TestTokenWithACriticalExtensionIsRefused(t *testing.T) {
+	text := signToken(t, "HS256", []byte(testSecret), map[string]any{"crit": []string{"cnf"}}, map[string]any{"aud": Audience})
+	_, err := loadKeys(t, testSecret).Verify(text)
+	require.ErrorIs(t, err, errCriticalHeader)
+}
+
 func TestUnsuitableSecretIsRefused(t *testing.T) {
 	for secret, expected := range map[string]string{"password": "expected at least 32", "age1" + testSecret: "found a source"} {
 		path := filepath.Join(t.TempDir(), "token.keys")

@@ -13,8 +13,8 @@ import (
 
 const (
 	grantCacheBytes = 32 << 20
-	// grantCacheLifetime bounds the time for which a token outlasts the removal of its key.
-	grantCacheLifetime = time.Minute
+	// grantCacheLifetime is what remains of maxKeyAge after the slowest refresh of the key set.
+	grantCacheLifetime = maxKeyAge - keyRefreshInterval - keyFetchTimeout
 )
 
 // Config holds the settings that decide which tokens are valid, and which titles need none.
@@ -80,8 +80,9 @@ func NewVerifier(ctx context.Context, config Config, logger *slog.Logger) (_ *Ve
 	return v, nil
 }
 
-// Verify is Keys.Verify for all configured keys. It can wait for the identity provider or the revocations only if mayWait.
-func (v *Verifier) Verify(text string, mayWait bool) (_ Grant, err error) {
+// Verify is Keys.Verify for all configured keys. It waits for the identity provider or the revocations at most until deadline,
+// and then returns ErrUndecided. With a zero deadline it never waits, and uses the revocations that it has.
+func (v *Verifier) Verify(text string, deadline time.Time) (_ Grant, err error) {
 	cached, isCached := v.grants.GetIfPresent(text)
 	// validUntil is compared on the monotonic clock, and ExpiresAt on the wall clock, which can jump.
 	if now := time.Now(); !isCached || !now.Before(cached.validUntil) || !now.Before(cached.ExpiresAt) {
@@ -90,7 +91,7 @@ func (v *Verifier) Verify(text string, mayWait bool) (_ Grant, err error) {
 			cached.Grant, err = v.Keys.Verify(text)
 		}
 		if v.provider != nil && errors.Is(err, errOtherAlgorithm) {
-			cached.Grant, err = v.provider.verifyToken(text, mayWait)
+			cached.Grant, err = v.provider.verifyToken(text, deadline)
 		}
 		if err != nil {
 			return Grant{}, err
@@ -98,16 +99,34 @@ func (v *Verifier) Verify(text string, mayWait bool) (_ Grant, err error) {
 		cached.validUntil = now.Add(grantCacheLifetime)
 		v.grants.Set(strings.Clone(text), cached)
 	}
-	if err := v.revocations.checkGrant(cached.Grant, mayWait); err != nil {
+	if err := v.revocations.checkGrant(cached.Grant, deadline); err != nil {
 		return Grant{}, err
 	}
 	return cached.Grant, nil
 }
 
-// DescribeFault returns "" unless a revocation may be missing. v can be nil.
+// awaitRefresh waits until refreshed is closed, or until timeoutAt, from which on the earlier state decides.
+// It returns ErrUndecided if deadline comes before both.
+func awaitRefresh(refreshed <-chan struct{}, timeoutAt, deadline time.Time) (err error) {
+	if time.Now().After(timeoutAt) {
+		return nil
+	} else if deadline.Before(timeoutAt) {
+		timeoutAt, err = deadline, ErrUndecided
+	}
+	select {
+	case <-refreshed:
+		return nil
+	case <-time.After(time.Until(timeoutAt)):
+		return err
+	}
+}
+
+// DescribeFault returns "" unless a revocation or a change of the provider's keys may be missing. v can be nil.
 func (v *Verifier) DescribeFault() (fault string) {
-	if v != nil {
-		fault, _ = v.revocations.fault.Load().(string)
+	if v == nil {
+		return ""
+	} else if fault = v.revocations.describeFault(); fault == "" && v.provider != nil {
+		return v.provider.describeFault()
 	}
 	return fault
 }

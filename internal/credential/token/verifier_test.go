@@ -15,8 +15,10 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +36,8 @@ import (
 const testIssuer = "https://login.example.org"
 
 var discardLogger = slog.New(slog.DiscardHandler)
+
+func getDeadline() time.Time { return time.Now().Add(time.Minute) }
 
 type testProvider struct {
 	*httptest.Server
@@ -129,7 +133,7 @@ func TestProviderTokenNeedsItsKeyAlgorithmIssuerAndAudience(t *testing.T) {
 		{signWithCurve(fields{"title": nil, "scope": fields{"job": "camera operator"}}), "neither"},
 		{signWithCurve(fields{"directory": ""}), "directory 1 of 1"},
 	} {
-		grant, err := verifier.Verify(test.text, true)
+		grant, err := verifier.Verify(test.text, getDeadline())
 		if require.Equal(t, test.expected == "", grant.AllowsTitle("film.mp4"), index); test.expected != "" {
 			require.ErrorContains(t, err, test.expected, index)
 		}
@@ -137,7 +141,7 @@ func TestProviderTokenNeedsItsKeyAlgorithmIssuerAndAudience(t *testing.T) {
 	}
 	require.Zero(t, otherProvider.fetchCount.Load())
 	for _, scope := range []any{"openid operator", []string{"operator", "openid"}} {
-		grant, err := verifier.Verify(signWithCurve(fields{"scope": scope}), true)
+		grant, err := verifier.Verify(signWithCurve(fields{"scope": scope}), getDeadline())
 		require.NoError(t, err)
 		require.True(t, grant.IsOperator)
 	}
@@ -148,19 +152,19 @@ func TestNewKeyCostsOneFetch(t *testing.T) {
 	verifier, err := NewVerifier(t.Context(), provider.getConfig(), discardLogger)
 	require.NoError(t, err)
 	provider.publishKeys(t, map[string]crypto.Signer{"new": newKey})
-	_, err = verifier.Verify(signToken(t, "ES256", newKey, map[string]any{"kid": "new"}, nil), false)
+	_, err = verifier.Verify(signToken(t, "ES256", newKey, map[string]any{"kid": "new"}, nil), time.Time{})
 	require.ErrorIs(t, err, ErrInvalid)
 	var group sync.WaitGroup
 	for range 50 {
 		text := signToken(t, "ES256", newKey, map[string]any{"kid": "new"}, nil)
 		group.Go(func() {
-			_, err := verifier.Verify(text, true)
+			_, err := verifier.Verify(text, getDeadline())
 			assert.NoError(t, err)
 		})
 	}
 	group.Wait()
 	for range 50 {
-		_, err := verifier.Verify(signToken(t, "ES256", newKey, map[string]any{"kid": rand.Text()}, nil), true)
+		_, err := verifier.Verify(signToken(t, "ES256", newKey, map[string]any{"kid": rand.Text()}, nil), getDeadline())
 		require.ErrorIs(t, err, ErrInvalid)
 	}
 	require.EqualValues(t, 2, provider.fetchCount.Load())
@@ -175,9 +179,9 @@ func TestOutageOfTheProviderKeepsItsKeys(t *testing.T) {
 		if provider.body.Store([]byte(body)); body == "" {
 			provider.Close()
 		}
-		_, err = verifier.Verify(signToken(t, "ES256", key, map[string]any{"kid": "unknown"}, nil), true)
+		_, err = verifier.Verify(signToken(t, "ES256", key, map[string]any{"kid": "unknown"}, nil), getDeadline())
 		require.ErrorIs(t, err, ErrInvalid)
-		_, err = verifier.Verify(signToken(t, "ES256", key, map[string]any{"kid": "known"}, nil), true)
+		_, err = verifier.Verify(signToken(t, "ES256", key, map[string]any{"kid": "known"}, nil), getDeadline())
 		require.NoError(t, err)
 		_, err = NewVerifier(t.Context(), provider.getConfig(), discardLogger)
 		require.ErrorContains(t, err, "--token-jwks: ")
@@ -233,7 +237,7 @@ func TestCachedTokenExpiresByTheWallClock(t *testing.T) {
 	require.NoError(t, err)
 	// This is the entry of a token that was verified just before the wall clock jumped past its expiry.
 	verifier.grants.Set(text, cachedGrant{Grant: grant, validUntil: time.Now().Add(grantCacheLifetime)})
-	_, err = verifier.Verify(text, true)
+	_, err = verifier.Verify(text, getDeadline())
 	require.ErrorContains(t, err, "expired")
 }
 
@@ -273,7 +277,7 @@ func TestRevocationsFollowTheirFile(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
 			time.Sleep(revocationInterval)
 			for offset, text := range texts {
-				_, err := verifier.Verify(text, true)
+				_, err := verifier.Verify(text, getDeadline())
 				require.Equal(t, step.isRevoked[offset], err != nil, "step %d, token %d", index, offset)
 			}
 			require.Equal(t, step.hasFault, verifier.DescribeFault() != "")
@@ -289,15 +293,54 @@ func TestOutdatedRevocationsAreReadBeforeAnAnswer(t *testing.T) {
 		list.storeSnapshot(map[revocation]bool{}, time.Now().Add(-time.Minute))
 		for _, expectedDelay := range []time.Duration{maxRevocationAge, 0} { // No read ends, as with a hung file.
 			startedAt := time.Now()
-			require.NoError(t, list.checkGrant(grant, true))
+			require.NoError(t, list.checkGrant(grant, getDeadline()))
 			require.Equal(t, expectedDelay, time.Since(startedAt))
 		}
 
 		list.storeSnapshot(map[revocation]bool{}, time.Now().Add(-time.Minute)) // The process was paused for a minute.
 		go list.followFile(t.Context(), discardLogger)
-		require.NoError(t, list.checkGrant(grant, false))
-		require.ErrorIs(t, list.checkGrant(grant, true), errRevoked)
+		require.NoError(t, list.checkGrant(grant, time.Time{}))
+		require.ErrorIs(t, list.checkGrant(grant, getDeadline()), errRevoked)
 	})
+}
+
+func TestUnquotedRevocationWithSpacesCoversEachReading(t *testing.T) {
+	list := &revocationList{path: filepath.Join(t.TempDir(), "revoked.txt")}
+	require.NoError(t, os.WriteFile(list.path, []byte("sub ada bob, eve # left\nsub \"Grace H\""), 0o600))
+	entries, err := list.readEntries()
+	require.NoError(t, err)
+	list.storeSnapshot(entries, time.Now())
+	for subject, isRevoked := range map[string]bool{
+		"ada": true, "bob": true, "eve": true, "ada bob, eve": true, "Grace H": true, "Grace": false, "left": false, "": false,
+	} {
+		require.Equal(t, isRevoked, list.checkGrant(Grant{Subject: subject, ID: "7"}, time.Time{}) != nil, subject)
+	}
+}
+
+func TestHungRevocationFileIsAFaultUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	config := Config{KeysPath: writeKeyFile(t), RevocationsPath: filepath.Join(t.TempDir(), "revoked.txt")}
+	require.NoError(t, os.WriteFile(config.RevocationsPath, nil, 0o600))
+	verifier, err := NewVerifier(t.Context(), config, discardLogger)
+	require.NoError(t, err)
+	text, err := verifier.Keys.Mint(Grant{TitleID: "film.mp4", Subject: "ada", ExpiresAt: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	// A read of a FIFO hangs while a writer holds it open.
+	replacementPath := config.RevocationsPath + ".new"
+	require.NoError(t, syscall.Mkfifo(replacementPath, 0o600))
+	writer, err := os.OpenFile(replacementPath, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, os.Rename(replacementPath, config.RevocationsPath))
+	require.Eventually(t, func() bool { return strings.Contains(verifier.DescribeFault(), "no answer") }, time.Minute, time.Second/10)
+	_, err = verifier.Verify(text, time.Now())
+	require.ErrorIs(t, err, ErrUndecided)
+
+	require.NoError(t, os.WriteFile(replacementPath, []byte("sub ada"), 0o600))
+	require.NoError(t, os.Rename(replacementPath, config.RevocationsPath))
+	require.Eventually(t, func() bool { return verifier.DescribeFault() == "" }, time.Minute, time.Second/10)
+	_, err = verifier.Verify(text, getDeadline())
+	require.ErrorIs(t, err, errRevoked)
 }
 
 // BenchmarkCachedToken verifies a provider's token for a directory, with a list of revocations.
@@ -311,7 +354,7 @@ func BenchmarkCachedToken(b *testing.B) {
 	require.NoError(b, err)
 	text := signToken(b, "RS256", key, nil, map[string]any{"sub": "ada", "jti": "7", "directory": "course"})
 	for b.Loop() {
-		if grant, err := verifier.Verify(text, true); err != nil || !grant.AllowsTitle("course~2Flecture.mp4") {
+		if grant, err := verifier.Verify(text, getDeadline()); err != nil || !grant.AllowsTitle("course~2Flecture.mp4") {
 			b.Fatal(err)
 		}
 	}

@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	absentTitleName = "playhead-health-check"
 	// errorRetention is the time for which an error response is a fault of the gateway.
 	errorRetention = 10 * time.Second
+
+	sourceFaultPrefix, responseFaultPrefix = "cannot read the source: ", "answers with "
 )
 
 // Monitor finds the faults of one gateway. The zero value is ready, and safe for concurrent use.
@@ -95,6 +98,12 @@ func (m *Monitor) SetLostKeys(keyIDs []string) {
 	m.lostKeyIDs = keyIDs
 }
 
+// IsSourceFault reports whether fault, a result of DescribeFault, means that its gateway fails to read the source.
+func IsSourceFault(fault string) bool {
+	return strings.HasPrefix(fault, sourceFaultPrefix) ||
+		strings.HasPrefix(fault, responseFaultPrefix+string(problem.SourceUnavailable))
+}
+
 // DescribeFault returns "" if the gateway has no fault.
 func (m *Monitor) DescribeFault() string {
 	m.mutex.Lock()
@@ -105,9 +114,9 @@ func (m *Monitor) DescribeFault() string {
 	}
 	switch {
 	case m.sourceErr != nil:
-		return fmt.Sprintf("cannot read the source: %.300v", m.sourceErr)
+		return fmt.Sprintf("%s%.300v", sourceFaultPrefix, m.sourceErr)
 	case time.Since(m.respondedAt) < errorRetention:
-		return fmt.Sprintf("answers with %s: %.300v", problem.GetCode(m.responseErr), m.responseErr)
+		return fmt.Sprintf("%s%s: %.300v", responseFaultPrefix, problem.GetCode(m.responseErr), m.responseErr)
 	case m.DescribeTokenFault != nil && m.DescribeTokenFault() != "":
 		return m.DescribeTokenFault()
 	case stall != "":

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/token"
@@ -27,17 +28,18 @@ func findToken(header http.Header, query url.Values) string {
 // IsStatementAuthorized reports whether request, a demand statement, may name its title. It reads the body, and never waits.
 func IsStatementAuthorized(tokens *token.Verifier, request *http.Request) bool {
 	var document client.Demand
-	grant, _ := tokens.Verify(findToken(request.Header, parseQuery(request.URL.RawQuery)), false) // An invalid one grants nothing.
+	// An invalid token grants nothing.
+	grant, _ := tokens.Verify(findToken(request.Header, parseQuery(request.URL.RawQuery)), time.Time{})
 	return json.NewDecoder(request.Body).Decode(&document) == nil &&
 		(grant.AllowsTitle(document.Title) || tokens.Public.ContainsTitle(document.Title))
 }
 
 // canPassOn reports whether a playlist, which repeats it for every segment, may hold the token text.
-func (s *server) canPassOn(text string) bool {
+func (s *server) canPassOn(c *call, text string) bool {
 	if s.Tokens == nil {
 		return len(url.QueryEscape(text)) <= maxUnverifiedTokenBytes
 	}
-	_, err := s.Tokens.Verify(text, true)
+	_, err := s.Tokens.Verify(text, c.startedAt.Add(c.getTimeout()))
 	return err == nil
 }
 
@@ -48,15 +50,26 @@ func (s *server) authenticate(c *call) (err error) {
 		return nil
 	}
 	c.public = s.Tokens.Public
-	if c.grant, err = s.Tokens.Verify(findToken(c.request.Header, c.query), true); errors.Is(err, token.ErrExpired) {
+	switch c.grant, err = s.Tokens.Verify(findToken(c.request.Header, c.query), c.startedAt.Add(c.getTimeout())); {
+	case errors.Is(err, token.ErrUndecided):
+		return problem.Errorf(problem.Busy, "%w", err)
+	case errors.Is(err, token.ErrExpired):
 		c.tokenErr = problem.Errorf(codeTokenExpired, "%w", err)
-	} else if err != nil {
+	case err != nil:
 		c.tokenErr = problem.Errorf(codeUnauthorized, "%w", err)
 	}
 	if c.public.IsEmpty() {
 		return c.tokenErr
 	}
 	return nil
+}
+
+// selectCacheControl lets shared caches keep a segment of the call's title only if anyone may have its bytes.
+func (s *server) selectCacheControl(c *call, isSealed bool) []string {
+	if c.deliveryKey == nil && (isSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID)) {
+		return cachePrivately
+	}
+	return cachePublicly
 }
 
 // refuseAccess returns the error for something that is not public, and that the grant does not cover.

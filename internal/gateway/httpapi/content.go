@@ -87,10 +87,7 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 	header := c.writer.Header()
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges
 	header["Etag"], header["Repr-Digest"] = object.ETag, object.ReprDigest
-	header["Cache-Control"] = cachePublicly
-	if c.deliveryKey == nil && (object.IsSealed || s.Tokens != nil && !c.public.ContainsTitle(c.titleID)) {
-		header["Cache-Control"] = cachePrivately
-	}
+	header["Cache-Control"] = s.selectCacheControl(c, object.IsSealed)
 	if asked := c.request.Header; asked["Range"] == nil && asked["If-None-Match"] == nil && asked["If-Match"] == nil {
 		// http.ServeContent would copy the body through a 32 KB buffer, with one system call for each part.
 		header["Content-Length"] = object.ContentLength

@@ -126,7 +126,7 @@ func (s *server) formatChildQuery(c *call) string {
 	if c.session.Name != "" {
 		query.Set("session", c.session.Name)
 	}
-	if text := c.query.Get("token"); text != "" && s.canPassOn(text) {
+	if text := c.query.Get("token"); text != "" && s.canPassOn(c, text) {
 		query.Set("token", text)
 	}
 	if c.session.Name != "" && !strings.HasPrefix(c.session.Name, sessions.MintedPrefix) {
