@@ -156,7 +156,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 // serveAPI returns when ctx is done and the requests in progress have drained.
 func serveAPI(ctx context.Context, n *node.Node, config Config, api httpapi.Config, checkReadiness func() error) error {
 	mux := http.NewServeMux()
-	mux.Handle("/", web.NewHandler())
+	mux.Handle("/", forbidCachingOfErrors(web.NewHandler()))
 	n.RegisterHealthRoutes(mux)
 	httpapi.RegisterRoutes(mux, api)
 	listener, err := n.ListenHTTP(ctx, config.Listen)

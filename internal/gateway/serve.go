@@ -51,7 +51,7 @@ func refuseLongRedirects(handler http.Handler) http.Handler {
 func serveUntilDrained(ctx context.Context, handler http.Handler, listener net.Listener, logger *slog.Logger) error {
 	requestContext, failRequests := context.WithCancelCause(context.Background())
 	defer failRequests(errDraining)
-	polled := longpoll.WrapHandler(refuseLongRedirects(handler))
+	polled := longpoll.WrapHandler(forbidCachingByDefault(refuseLongRedirects(handler)))
 	server := &http.Server{
 		Handler: polled, ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout: transferTimeout, WriteTimeout: transferTimeout,

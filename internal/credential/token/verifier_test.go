@@ -332,7 +332,7 @@ func TestHungRevocationFileIsAFaultUntilItIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	defer writer.Close()
 	require.NoError(t, os.Rename(replacementPath, config.RevocationsPath))
-	require.Eventually(t, func() bool { return strings.Contains(verifier.DescribeFault(), "no answer") }, time.Minute, time.Second/10)
+	require.Eventually(t, func() bool { return strings.Contains(verifier.DescribeFault(), "no answer") }, time.Minute, time.Second)
 	_, err = verifier.Verify(text, time.Now())
 	require.ErrorIs(t, err, ErrUndecided)
 

@@ -20,6 +20,8 @@ const (
 	lastResortLocation = "@playhead_last_resort"
 	// storageHeader states where the proxy may keep the response.
 	storageHeader = "Playhead-Storage"
+	// cacheControlHeader replaces the Cache-Control that the proxy has stored, which may predate the title's protection.
+	cacheControlHeader = "Playhead-Cache-Control"
 )
 
 // failoverAuthorizationTimeout is half of the time after which deploy/nginx.conf takes a gateway for silent.
@@ -66,6 +68,7 @@ func (s *server) authorizeSegment(c *call) error {
 		storage = "memory"
 	}
 	c.writer.Header().Set(storageHeader, storage)
+	c.writer.Header()[cacheControlHeader] = s.selectCacheControl(c, manifest.IsSealed)
 	c.writer.Header()["Cache-Control"] = cacheNever
 	c.writer.WriteHeader(http.StatusNoContent)
 	return nil

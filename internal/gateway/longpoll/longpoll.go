@@ -82,6 +82,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	id, suffix, _ := strings.Cut(value, "+")
 	key := requestKey{id, request.Method, request.RequestURI, request.Header.Get("Authorization")}
 	if strings.HasPrefix(suffix, waitMarker) {
+		writer.Header().Set("Cache-Control", "no-store")
 		writer.WriteHeader(h.waitForResponse(request.Context(), key, suffix, writer.Header()))
 		return
 	}
@@ -105,8 +106,16 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.Count(value, "+")+1 < maxPollCount && h.limiter.Allow() {
 		location = pollLocation
 	}
-	writer.Header().Set("X-Accel-Redirect", location)
+	SetRedirect(writer.Header(), location)
 	writer.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// SetRedirect makes nginx repeat the request at location. nginx would add a Cache-Control header to the response of that
+// location, so "Vary: *" keeps the redirect out of other caches instead.
+func SetRedirect(header http.Header, location string) {
+	header.Set("X-Accel-Redirect", location)
+	header.Set("Vary", "*")
+	header.Del("Cache-Control")
 }
 
 // waitForResponse returns the status for a subrequest: 204 if the poll should follow, and otherwise that of a redirect.
@@ -134,7 +143,7 @@ func (h *Handler) waitForResponse(ctx context.Context, key requestKey, suffix st
 	if time.Since(current.startTime) >= longWaitAge {
 		location = longWaitLocation
 	}
-	header.Set("X-Accel-Redirect", location)
+	SetRedirect(header, location)
 	return http.StatusServiceUnavailable
 }
 
