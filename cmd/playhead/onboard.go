@@ -41,7 +41,7 @@ manifest are skipped, so an interrupted run resumes.`,
 	}
 	options.addFlags(command)
 	flags, config := command.Flags(), &options.config
-	flags.Lookup("force").Usage = "replace existing manifests"
+	flags.Lookup("force").Usage = "replace the manifests whose chunks or keys have changed; other titles keep their versions"
 	flags.StringVar(&config.ChunkPattern, "chunks", "", "pattern of the chunks' file names, such as 'part-*'")
 	flags.StringVar(&options.manifestLocation, "manifests", "", "directory or s3:// URL for the manifests (default: ARCHIVE)")
 	flags.StringVar(&options.aesKeyFile, "aes-keys", "", "file with the AES-256 key of all titles")

@@ -7,24 +7,19 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
 
 // checkChunks authenticates the last chunk, and those that may be partial or that would lose a right key.
-func (c *Config) checkChunks(ctx context.Context, replaced objectstore.Object, chunks []*sealed.Chunk) error {
+func (c *Config) checkChunks(ctx context.Context, replaced objectstore.Object, oldChunks, chunks []*sealed.Chunk) error {
 	if slices.ContainsFunc(chunks, func(chunk *sealed.Chunk) bool { return chunk.Cipher != chunks[0].Cipher }) {
 		return errors.New("only some of the chunks are age files")
 	}
 	if err := sealed.CheckChunkEnds(chunks); err != nil && !c.AssumesComplete {
 		return fmt.Errorf("%w: if the title is complete, pass --assume-complete", err)
 	}
-	keyIndexes, err := c.listUnprovenKeys(ctx, replaced, chunks)
-	if err != nil {
-		return err
-	}
-	lastIndex := len(chunks) - 1
+	lastIndex, keyIndexes := len(chunks)-1, listUnprovenKeys(replaced, oldChunks, chunks)
 	indexes := slices.Concat([]int{lastIndex}, listShortChunks(chunks[:lastIndex]), listZeroedChunks(chunks), keyIndexes)
 	for _, index := range indexes {
 		if err := sealed.CheckChunk(ctx, c.Archive, replaced.Name, chunks, index); err != nil {
@@ -71,19 +66,13 @@ func listZeroedChunks(chunks []*sealed.Chunk) (indexes []int) {
 // listUnprovenKeys returns the indexes at which the manifest replaced is not known to have the same AES key. Where one
 // key replaces another in a run of chunks, it returns only the ends of the run. For a new title with
 // several keys it returns only the middle index, which a table in another order has wrong.
-func (c *Config) listUnprovenKeys(
-	ctx context.Context, replaced objectstore.Object, chunks []*sealed.Chunk,
-) (indexes []int, _ error) {
+func listUnprovenKeys(replaced objectstore.Object, oldChunks, chunks []*sealed.Chunk) (indexes []int) {
 	lastIndex := len(chunks) - 1
 	hasOneKey := !slices.ContainsFunc(chunks, func(chunk *sealed.Chunk) bool { return !bytes.Equal(chunk.Key, chunks[0].Key) })
 	if chunks[0].Cipher != sealed.CipherGCM || replaced.Revision == "" && hasOneKey {
-		return nil, nil
+		return nil
 	} else if replaced.Revision == "" {
-		return []int{lastIndex / 2}, nil
-	}
-	oldChunks, err := c.readChunks(ctx, replaced)
-	if err != nil && !problem.GetCode(err).IsPermanent() {
-		return nil, err
+		return []int{lastIndex / 2}
 	}
 	oldKeys := make([]string, len(chunks))
 	for index, chunk := range oldChunks[:min(len(oldChunks), len(chunks))] {
@@ -95,5 +84,5 @@ func (c *Config) listUnprovenKeys(
 			indexes = append(indexes, index)
 		}
 	}
-	return indexes, nil
+	return indexes
 }

@@ -15,22 +15,36 @@ import (
 
 var digitRunPattern = regexp.MustCompile(`\d+`)
 
-// readChunks returns the chunks that the manifest replaced lists.
-func (c *Config) readChunks(ctx context.Context, replaced objectstore.Object) ([]*sealed.Chunk, error) {
+// readChunks returns the manifest replaced, if it exists, and the chunks that it lists.
+func (c *Config) readChunks(ctx context.Context, replaced objectstore.Object) (sealed.ManifestFile, []*sealed.Chunk, error) {
+	if replaced.Revision == "" {
+		return sealed.ManifestFile{}, nil, nil
+	}
 	manifest, err := sealed.ReadManifestFile(ctx, c.Writer.Store, replaced.Name)
 	if err := objectstore.CheckRevision(replaced, manifest.StoredObject, err); err != nil {
-		return nil, err
+		return manifest, nil, err
 	}
 	title, err := manifest.OpenTitle(ctx, c.Archive, c.ManifestIdentities, nil)
 	if err != nil {
-		return nil, err
+		return manifest, nil, err
 	}
-	return title.GetChunks(), nil
+	return manifest, title.GetChunks(), nil
+}
+
+// keepManifest ends a title whose manifest describes its chunks. A new manifest would discard its index and its segments.
+func (c *Config) keepManifest(ctx context.Context, directory string, manifest sealed.ManifestFile) error {
+	isRewritten, err := c.Writer.EnsureRecipients(ctx, manifest, c.ManifestIdentities)
+	if err == nil && isRewritten {
+		c.OnTitle(directory, Written, nil)
+	} else if err == nil {
+		c.OnTitle(directory, Skipped, nil)
+	}
+	return err
 }
 
 // needsRepair reports whether a manifest has a wrong key, or was written during a copy. Any other defect is an error.
 func (c *Config) needsRepair(ctx context.Context, directory string, replaced objectstore.Object, listing listing) (bool, error) {
-	chunks, err := c.readChunks(ctx, replaced)
+	_, chunks, err := c.readChunks(ctx, replaced)
 	if err != nil {
 		return false, err
 	}

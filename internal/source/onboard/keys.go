@@ -92,7 +92,7 @@ func ReadKeyTable(input io.Reader) (KeyTable, error) {
 		}
 		if hasKey = hasKey || len(keys.AESKeys)+len(keys.Identities) > 0; hasKey && fieldErr != nil {
 			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, fieldErr)
+			return nil, fmt.Errorf("line %d: %w. A directory that contains %q needs double quotes", line, fieldErr, reader.Comma)
 		}
 		table[directory] = keys
 	}

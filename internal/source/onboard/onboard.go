@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -24,7 +25,7 @@ type Outcome int
 // The outcomes.
 const (
 	Written Outcome = iota
-	// Skipped means that the title already had a manifest.
+	// Skipped means that the title already had a manifest, which under Config.ShouldReplace is still right.
 	Skipped
 	Failed
 )
@@ -52,8 +53,9 @@ type Config struct {
 	// IsPortable identifies GCM chunks in S3 by their tags instead of their ETags, so that the manifests survive any copy of
 	// the archive and do not trust the server. It is off because it costs two requests for each chunk. Turn it on for a small
 	// archive, or before a move: see journal/source-chunk-manifest.md.
-	IsPortable    bool
-	Partition     Partition
+	IsPortable bool
+	Partition  Partition
+	// ShouldReplace replaces each manifest that no longer describes its chunks. The others keep their versions.
 	ShouldReplace bool
 	// AreRecipientsExplicit is that of sealed.Writer.CheckRecipientsKept.
 	AreRecipientsExplicit bool
@@ -150,12 +152,20 @@ func (c *Config) writeManifest(ctx context.Context, directory string, replaced o
 	if err := c.Writer.CheckRecipientsKept(ctx, replaced, c.ManifestIdentities, c.AreRecipientsExplicit); err != nil {
 		return err
 	}
-	chunks, err := c.outlineChunks(ctx, directory, listing.chunkByName)
+	oldManifest, oldChunks, err := c.readChunks(ctx, replaced)
+	if err != nil && !problem.GetCode(err).IsPermanent() {
+		return err
+	}
+	hasETag := func(chunk *sealed.Chunk) bool { return chunk.ETag != "" }
+	wasPortable := len(oldChunks) > 0 && !slices.ContainsFunc(oldChunks, hasETag)
+	chunks, err := c.outlineChunks(ctx, directory, listing.chunkByName, c.IsPortable || wasPortable)
 	if err != nil {
 		return err
 	}
-	if err := c.checkChunks(ctx, replaced, chunks); err != nil {
+	if err := c.checkChunks(ctx, replaced, oldChunks, chunks); err != nil {
 		return err
+	} else if slices.EqualFunc(oldChunks, chunks, (*sealed.Chunk).Equal) {
+		return c.keepManifest(ctx, directory, oldManifest)
 	}
 	switch err = c.Writer.WriteManifest(ctx, replaced, chunks); {
 	case err == nil:
@@ -169,7 +179,7 @@ func (c *Config) writeManifest(ctx context.Context, directory string, replaced o
 }
 
 func (c *Config) outlineChunks(
-	ctx context.Context, directory string, objectByName map[string]objectstore.Object,
+	ctx context.Context, directory string, objectByName map[string]objectstore.Object, isPortable bool,
 ) ([]*sealed.Chunk, error) {
 	names := slices.Collect(maps.Keys(objectByName))
 	if err := sealed.SortChunkNames(names); err != nil {
@@ -200,7 +210,7 @@ func (c *Config) outlineChunks(
 	if err := outlineChunk(ctx, 0); err != nil {
 		return nil, err
 	}
-	if first := objectByName[names[0]]; !c.IsPortable && chunks[0].Cipher == sealed.CipherGCM && haveDistinctETags(objectByName) {
+	if first := objectByName[names[0]]; !isPortable && chunks[0].Cipher == sealed.CipherGCM && haveDistinctETags(objectByName) {
 		current, err := c.Archive.Stat(ctx, first.Name)
 		if err != nil {
 			return nil, err

@@ -102,7 +102,7 @@ func (f *fixture) writeUncheckedManifest() {
 	require.NoError(f, err)
 	listing, err := f.config.listDirectory(f.Context(), traversal, directory, false)
 	require.NoError(f, err)
-	chunks, err := f.config.outlineChunks(f.Context(), directory, listing.chunkByName)
+	chunks, err := f.config.outlineChunks(f.Context(), directory, listing.chunkByName, false)
 	require.NoError(f, err)
 	missing := objectstore.Object{Name: directory + sealed.ManifestExtension}
 	require.NoError(f, f.config.Writer.WriteManifest(f.Context(), missing, chunks))
@@ -384,6 +384,53 @@ func TestChunksInS3AreOnboardedFromTheListing(t *testing.T) {
 	requireIntact()
 }
 
+func TestForceKeepsTheVersionOfAnUnchangedTitle(t *testing.T) {
+	s3test.Start(t)
+	for _, test := range []struct {
+		location   string
+		isPortable bool
+	}{{t.TempDir(), false}, {s3test.Location, false}, {s3test.Location, true}} {
+		f := newFixtureAt(t, test.location)
+		statManifest := func(name string) objectstore.Object {
+			object, err := sealed.StatTitle(t.Context(), f.config.Writer.Store, name+sealed.ManifestExtension)
+			require.NoError(t, err)
+			return object
+		}
+		f.writeGCMTitle("untouched")
+		firstChunks, secondChunks := f.writeGCMTitle("repaired"), f.writeGCMTitle("repaired")
+		f.config.IsPortable = test.isPortable
+		f.runOnboarding()
+		untouched, repaired := statManifest("untouched"), statManifest("repaired")
+
+		require.NotEqual(t, firstChunks[1], secondChunks[1])
+		f.writeObject("repaired/part-1", firstChunks[1])
+		f.config.IsPortable, f.config.ShouldReplace = false, true
+		require.Equal(t, map[string]Outcome{"untouched": Skipped, "repaired": Written}, f.runOnboarding())
+		require.Equal(t, untouched, statManifest("untouched"))
+		require.NotEqual(t, repaired.Revision, statManifest("repaired").Revision)
+		plaintext, err := f.readTitle("repaired.playhead")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(f.plaintext, plaintext))
+
+		escrowKey, _, err := sealed.GenerateIdentity(false)
+		require.NoError(t, err)
+		escrow, _ := sealed.ParseIdentity(escrowKey)
+		f.config.Writer.Recipients, f.config.AreRecipientsExplicit = append(f.config.Writer.Recipients, escrow.Recipient), true
+		require.Equal(t, Written, f.runOnboarding()["untouched"])
+		require.Equal(t, Skipped, f.runOnboarding()["untouched"])
+		f.catalogConfig.IdentityFiles, f.catalogConfig.Identities = nil, []sealed.Identity{escrow}
+		_, err = f.readTitle("untouched.playhead")
+		require.NoError(t, err)
+		f.config.Writer.Recipients = f.config.Writer.Recipients[:1]
+		require.Equal(t, Written, f.runOnboarding()["untouched"])
+		manifest, err := sealed.ReadManifestFile(t.Context(), f.config.Writer.Store, untouched.Name)
+		require.NoError(t, err)
+		_, err = manifest.OpenTitle(t.Context(), f.archive, []sealed.Identity{escrow}, nil)
+		require.Equal(t, problem.WrongKey, problem.GetCode(err))
+		require.Equal(t, untouched.Revision, statManifest("untouched").Revision)
+	}
+}
+
 func TestPartitionsCoverEachTitleOnce(t *testing.T) {
 	f, expected := newFixture(t), []string{"a", "b", "c/1", "c/2", "c/3", "d/1", "d/2/x", "d/2/y", "e/1/x"}
 	for _, directory := range expected {
@@ -469,8 +516,8 @@ func BenchmarkOnboarding(b *testing.B) {
 	for index := range titleCount {
 		f.writeGCMTitle(fmt.Sprint(index/100, "/", index))
 	}
-	f.config.ShouldReplace = true
 	for b.Loop() {
+		f.config.Writer.Store, _ = objectstore.OpenExisting(b.TempDir())
 		outcomes := f.runOnboarding()
 		require.Len(b, outcomes, titleCount)
 		for _, outcome := range outcomes {

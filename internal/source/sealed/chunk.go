@@ -8,6 +8,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -63,6 +64,13 @@ type Chunk struct {
 	ETag string `json:"etag,omitempty"`
 	// acceptsAnyETag is set by a reader that compares the tag with a recorded one.
 	acceptsAnyETag bool
+}
+
+// Equal reports whether c and other are the same element of a manifest.
+func (c *Chunk) Equal(other *Chunk) bool {
+	text, _ := json.Marshal(c) // No field can fail.
+	otherText, _ := json.Marshal(other)
+	return bytes.Equal(text, otherText)
 }
 
 // getObject requires a Name that is relative to the root of the store.

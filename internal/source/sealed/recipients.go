@@ -39,6 +39,20 @@ func (w Writer) CheckRecipientsKept(
 	return nil
 }
 
+// EnsureRecipients encrypts file again unless it has exactly the recipients of w. The title keeps its revision.
+func (w Writer) EnsureRecipients(ctx context.Context, file ManifestFile, identities []Identity) (isRewritten bool, _ error) {
+	isRemoved := func(stanza keyStanza) bool { return !w.hasRecipientID(stanza.recipientID) }
+	if !slices.ContainsFunc(listKeyStanzas(file.stored, identities), isRemoved) &&
+		len(w.listUnconfirmedRecipients(file.stored, identities)) == 0 {
+		return false, nil
+	}
+	text, _, err := file.decrypt(ctx, identities)
+	if err != nil {
+		return false, err
+	}
+	return true, w.writeManifestText(ctx, file.StoredObject, text, file.newRevisionStanza())
+}
+
 func newRecipientError(foreignCount int) error {
 	return fmt.Errorf("it is also encrypted to %d keys that --identity lacks: pass each with --recipient", foreignCount)
 }
