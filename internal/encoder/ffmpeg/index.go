@@ -39,6 +39,7 @@ func (e *Encoder) IndexSource(
 	ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(offset int64) error,
 ) (result encoder.IndexResult, _ error) {
 	ctx = process.MarkConfidential(source.MarkSingleUse(limitCache(ctx, file, passageCacheBytes)), file.IsEncrypted())
+	ctx = source.MarkUncached(ctx) // The cache of ciphertext can hold a chunk that the archive has lost.
 	recorder := &reader.UnreadRecorder{File: file}
 	pass := scan.StartPass(ctx, recorder, reportProgress)
 	defer pass.Close()

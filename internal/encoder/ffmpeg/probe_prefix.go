@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/blockcache"
 )
 
 // If the probe needs an unreadable chunk, the prefix before that gap is probed as a passage, and so are
@@ -41,6 +42,9 @@ func (e *Encoder) probeReadablePrefix(
 	ctx context.Context, title segment.TitleRef, failed *reader.UnreadRecorder, cause error, readsEveryPacket bool,
 ) (encoder.Probe, error) {
 	file := failed.File
+	if readsEveryPacket { // The pass has bypassed the shared block cache, which can hold the bytes of the gap.
+		ctx = blockcache.WithPrivateCache(ctx, passageCacheBytes)
+	}
 	for range maxPrefixProbeCount {
 		unread := failed.SelectRanges()
 		if problem.GetCode(cause) != problem.SourceDamaged || len(unread) == 0 {
