@@ -46,6 +46,10 @@ type Probe struct {
 	IsIncomplete bool
 	// WasIncomplete is IsIncomplete of the stored probe. Reprober.CompareOutput sets it.
 	WasIncomplete bool
+	// AddsPacketIndex means that jobs can seek past a missing chunk only with this probe. Reprober.CompareOutput sets it.
+	AddsPacketIndex bool
+	// Damage is IndexResult.Detail, for the probe of an index pass. The worker sets it.
+	Damage string
 }
 
 // LoadIndexPage is Job.LoadIndexPage for a probe that is not published.

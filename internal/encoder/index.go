@@ -11,6 +11,9 @@ import (
 // ErrNeedsFullProbe means that segments depend on packets that the probe has not read. The next version needs an index pass.
 var ErrNeedsFullProbe = fmt.Errorf("%w: the probe must read the whole source", segment.ErrSuperseded)
 
+// ErrGapFilled means that bytes which a stored probe could not read are readable now. A job fails with it before any output.
+var ErrGapFilled = fmt.Errorf("%w: a chunk that its probe lacked is readable", segment.ErrSuperseded)
+
 // IndexStatus is the verdict of an index pass.
 type IndexStatus string
 

@@ -26,7 +26,7 @@ type Manifest struct {
 	Original Original `json:"original,omitzero"`
 	// Origin is set by the worker, not by the encoder.
 	Origin Origin `json:"origin,omitzero" output:"-"`
-	// Index is the manifest's index in TrackManifest. It is set by the worker.
+	// Index is the argument of GetManifestKey, but IndexedManifestIndex for a first manifest from an index pass. The worker sets it.
 	Index uint32 `json:"review_index,omitempty" output:"-"`
 	// PagesHash is set if the index pages were published concurrently with the manifest, and so can be missing.
 	PagesHash uint64 `json:"pages_hash,omitempty" output:"-"`

@@ -8,11 +8,23 @@ const (
 	// ProbeRevision rises by 2 with each release whose probe can yield other output. A version with an earlier
 	// manifest needs an upgrade: a new probe, which either supersedes it or is published at this index.
 	ProbeRevision = 4
-	// IndexedManifestIndex is that of the manifest of an index pass.
+	// IndexedManifestIndex is that of the manifest of the first index pass. Those of later passes follow: see GetManifestKey.
 	IndexedManifestIndex = ProbeRevision + 1
 	// firstComparableRevision is the first whose manifests determine the output that was stored under them.
 	firstComparableRevision = 3
 )
+
+// TrackLaterManifests holds, from index 0 on, the manifests whose Index exceeds IndexedManifestIndex.
+// The value is part of the store's key format.
+const TrackLaterManifests Track = 0x025
+
+// GetManifestKey returns the key of the version's manifest at index.
+func (t TitleVersion) GetManifestKey(index uint32) Key {
+	if index > IndexedManifestIndex {
+		return t.Key(TrackLaterManifests, index-IndexedManifestIndex-1)
+	}
+	return t.Key(TrackManifest, index)
+}
 
 // maxPagesPerProbe separates the index pages of the probes of one version.
 const maxPagesPerProbe = 1 << 20
@@ -39,6 +51,12 @@ func (m *Manifest) IsComplete() bool {
 	}
 	var encoderData struct{ IsComplete bool }
 	return !m.IsOutdated() && json.Unmarshal(m.EncoderData, &encoderData) == nil && encoderData.IsComplete
+}
+
+// HasUnreadRanges reports whether the probe has met a missing or damaged chunk. It parses EncoderData.
+func (m *Manifest) HasUnreadRanges() bool {
+	var encoderData struct{ UnreadRanges []json.RawMessage }
+	return json.Unmarshal(m.EncoderData, &encoderData) == nil && len(encoderData.UnreadRanges) > 0
 }
 
 // IsOutdated reports whether the manifest needs an upgrade before a segment is published under it.

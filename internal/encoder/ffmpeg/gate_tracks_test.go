@@ -143,13 +143,19 @@ func TestLongSubtitleWithoutACuePointAmongIndexedOnes(t *testing.T) {
 		"an intact title keeps its version at its index pass")
 }
 
-func TestLongSubtitleWithoutACuePointUnderARecomputedChecksum(t *testing.T) {
-	t.Parallel()
+// generateRecomputedChecksum returns large Matroska whose long subtitle has lost its cue point, under a matching checksum.
+func generateRecomputedChecksum(t *testing.T) []byte {
 	content := removeSubtitleCuePoint(t,
 		generateFile(t, "mkv", "-i %s "+largeRawVideo+" -c:s copy", writeTemporaryFile(t, "a.srt", []byte(overlappingCues))))
 	_, checksum, hasChecksum := bytes.Cut(content[bytes.LastIndex(content, []byte(matroskaCuesID)):], []byte("\xBF\x84"))
 	require.True(t, hasChecksum)
 	binary.LittleEndian.PutUint32(checksum, crc32.ChecksumIEEE(checksum[crc32.Size:]))
+	return content
+}
+
+func TestLongSubtitleWithoutACuePointUnderARecomputedChecksum(t *testing.T) {
+	t.Parallel()
+	content := generateRecomputedChecksum(t)
 	require.Contains(t, newTestTitle(t, content).indexSource(t).playCues(t, 4), longSubtitleCue)
 	var symptom error
 	if cues := probeTitle(t, content).playCues(t, 4); !strings.Contains(cues, longSubtitleCue) {

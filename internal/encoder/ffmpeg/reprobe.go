@@ -51,6 +51,13 @@ func (e *Encoder) CompareOutput(ctx context.Context, job encoder.Job, probe *enc
 	if err := reader.CheckUnreadRanges(ctx, job.File, stored.UnreadRanges); err != nil {
 		return err
 	}
+	probe.AddsPacketIndex = stored.MPEG == nil && probed.MPEG != nil || stored.MXF == nil && probed.MXF != nil
+	// Segments of c36299b were published before their audits.
+	if !job.Manifest.IsOutdated() && !job.Manifest.NeedsIndex {
+		if stored, err = e.addAwaitedFindings(ctx, job, stored, &probed); err != nil {
+			return err
+		}
+	}
 	if stored.Remux != nil && probed.Remux != nil {
 		stored.Remux.AdoptAddedTracks(job.Manifest, probed.Remux)
 	}

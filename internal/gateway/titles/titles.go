@@ -132,12 +132,7 @@ func (r *Resolver) GetManifest(
 		manifest, err := r.describer.Describe(name)
 		return Manifest{Manifest: manifest, Epochs: segment.EpochRange{Last: r.config.View.GetLineage().GetLatest()}}, err
 	}
-	key := sourcestate.ObjectKey{
-		Key: version.Key(segment.TrackManifest, segment.IndexedManifestIndex), ResetCount: r.config.View.GetResetCount(),
-	}
-	for key.Index > 0 && !title.IsReady(key.Track, key.Index) {
-		key.Index--
-	}
+	key := sourcestate.ObjectKey{Key: findManifestKey(title, version), ResetCount: r.config.View.GetResetCount()}
 	epoch := r.config.View.GetLineage().GetLatest()
 	if manifest, isCached := r.manifests.GetIfPresent(key); isCached && manifest.Epochs.Last != epoch {
 		r.manifests.Invalidate(key)
@@ -151,7 +146,7 @@ func (r *Resolver) GetManifest(
 	return r.manifests.Get(ctx, key, otter.LoaderFunc[sourcestate.ObjectKey, Manifest](
 		func(ctx context.Context, _ sourcestate.ObjectKey) (Manifest, error) {
 			manifest, err := r.decodeManifest(ctx, id, version, object)
-			if err != nil || key.Index == 0 || object.Epochs.First == 0 {
+			if err != nil || key.Key == version.GetManifestKey(0) || object.Epochs.First == 0 {
 				return manifest, err
 			}
 			first, err := title.Fetch(ctx, version.Key(segment.TrackManifest, 0), onMissing)
@@ -160,6 +155,22 @@ func (r *Resolver) GetManifest(
 			}
 			return manifest, err
 		}))
+}
+
+// findManifestKey returns the key of the manifest in effect, or that of the first if title, the view of version, has none.
+func findManifestKey(title *storeview.Title, version segment.TitleVersion) segment.Key {
+	index := uint32(segment.IndexedManifestIndex)
+	isReady := func(index uint32) bool {
+		key := version.GetManifestKey(index)
+		return title.IsReady(key.Track, key.Index)
+	}
+	for isReady(index + 1) {
+		index++
+	}
+	for index > 0 && !isReady(index) {
+		index--
+	}
+	return version.GetManifestKey(index)
 }
 
 func (r *Resolver) decodeManifest(

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
-	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
@@ -33,54 +32,11 @@ func newManifestCache(config Config) *otter.Cache[cacheKey, *segment.Manifest] {
 	})
 }
 
-// newPresenceCache holds whether objects exist. It refreshes an entry in the background.
-func newPresenceCache() *otter.Cache[cacheKey, bool] {
-	const maxCount, refreshInterval = 100_000, 5 * time.Second
-	return otter.Must(&otter.Options[cacheKey, bool]{
-		MaximumSize: maxCount, RefreshCalculator: otter.RefreshWriting[cacheKey, bool](refreshInterval),
-	})
-}
-
 func newIndexPageCache(config Config) *otter.Cache[cacheKey, []byte] {
 	return otter.Must(&otter.Options[cacheKey, []byte]{
 		MaximumWeight: config.computeCacheBytes(indexPageCacheBytes, 32),
 		Weigher:       func(_ cacheKey, page []byte) uint32 { return uint32(segment.KeySize + len(page)) },
 	})
-}
-
-func (e *Executor) loadManifest(
-	ctx context.Context, title segment.TitleVersion, name string, isSealed bool,
-) (*segment.Manifest, error) {
-	if describer, ok := e.config.Catalog.(source.Describer); ok {
-		return describer.Describe(name)
-	}
-	manifest, err := e.loadManifestAt(ctx, title.Key(segment.TrackManifest, 0), isSealed)
-	if err != nil {
-		return nil, err
-	} else if indexed := e.findIndexedManifest(ctx, title, isSealed); indexed != nil {
-		return indexed, nil
-	} else if !manifest.IsOutdated() || manifest.IsObsolete() {
-		return manifest, nil
-	}
-	upgraded, err := e.loadManifestAt(ctx, title.Key(segment.TrackManifest, segment.ProbeRevision), isSealed)
-	if errors.Is(err, model.ErrNotFound) {
-		return manifest, nil
-	}
-	return upgraded, err
-}
-
-// findIndexedManifest returns nil if the store had none at a recent read. The other manifests give the same output.
-func (e *Executor) findIndexedManifest(ctx context.Context, title segment.TitleVersion, isSealed bool) *segment.Manifest {
-	key := e.newEpochKey(title.Key(segment.TrackManifest, segment.IndexedManifestIndex))
-	load := func(ctx context.Context, key cacheKey) (bool, error) {
-		_, err := e.loadManifestAt(ctx, key.Key, isSealed)
-		return err == nil, nil
-	}
-	if isStored, _ := e.indexedManifests.Get(ctx, key, otter.LoaderFunc[cacheKey, bool](load)); !isStored {
-		return nil
-	}
-	manifest, _ := e.loadManifestAt(ctx, key.Key, isSealed)
-	return manifest
 }
 
 func (e *Executor) loadManifestAt(ctx context.Context, key segment.Key, isSealed bool) (*segment.Manifest, error) {

@@ -117,6 +117,8 @@ type Task struct {
 	prefersFewRequests bool
 	// pagesEpoch, if set, is the epoch in which the publish of a probe began. All its objects must commit in that history.
 	pagesEpoch *uint64
+	// indexRecord, if set, is published after the first manifest of a version, unless that of another probe wins.
+	indexRecord []byte
 }
 
 func (t Task) reportOpened() {
@@ -131,10 +133,11 @@ type Executor struct {
 	guard      *provenance.Guard
 	manifests  *otter.Cache[cacheKey, *segment.Manifest]
 	indexPages *otter.Cache[cacheKey, []byte]
-	// indexedManifests is used by findIndexedManifest.
-	indexedManifests *otter.Cache[cacheKey, bool]
-	upgrades         singleflight.Group
-	scanStates       *otter.Cache[cacheKey, *scanState]
+	// lastIndexes is used by findLastIndex, and bypassedManifests by bypassManifest.
+	lastIndexes       *otter.Cache[cacheKey, uint32]
+	bypassedManifests *otter.Cache[cacheKey, time.Time]
+	upgrades          singleflight.Group
+	scanStates        *otter.Cache[cacheKey, *scanState]
 	// remuxCount is the number of remuxes in progress.
 	remuxCount atomic.Int64
 
@@ -151,11 +154,11 @@ func New(config Config) *Executor {
 	publishContext, cancel := context.WithCancel(context.Background())
 	return &Executor{
 		config: config, manifests: newManifestCache(config), indexPages: newIndexPageCache(config),
-		indexedManifests: newPresenceCache(),
-		remuxBudget:      fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
-		publishQueue:     semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
-		digestOffers:     semaphore.NewWeighted(maxDigestOfferCount),
-		publishContext:   publishContext, cancelPublishes: cancel, scanStates: newScanStateCache(config.MemoryLimit),
+		lastIndexes: newLastIndexCache(), bypassedManifests: newBypassCache(),
+		remuxBudget:    fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
+		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
+		digestOffers:   semaphore.NewWeighted(maxDigestOfferCount),
+		publishContext: publishContext, cancelPublishes: cancel, scanStates: newScanStateCache(config.MemoryLimit),
 		guard: provenance.NewGuard(provenance.Config{
 			Catalog: config.Catalog, Store: config.Store, Profile: config.Profile, TrustsOlderCopies: config.TrustsOlderCopies,
 		}),
@@ -211,7 +214,10 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	if task.mayReadFromPeers() {
 		ctx = source.MarkDeferrable(ctx)
 	}
-	return e.explainFailure(ctx, task, use(ctx, task, name))
+	if err = use(ctx, task, name); e.bypassManifest(ctx, task, err) {
+		err = use(ctx, task, name)
+	}
+	return e.explainFailure(ctx, task, err)
 }
 
 func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encoder.Job, error) {

@@ -19,42 +19,41 @@ import (
 // While remuxes are in progress, a pass sleeps passIdleRatio times as long as it has worked, up to maxPassPause at a time.
 const passIdleRatio, maxPassPause = 3, 200 * time.Millisecond
 
-// indexPass reads the source once, however many manifests are made of its result.
+// indexPass is the state of one claim for an index pass.
 type indexPass struct {
 	executor *Executor
 	task     Task
-	// result is nil until the source has been read.
-	result *encoder.IndexResult
+	name     string
+	// probe is the result of the latest read. Its Manifest is nil before the first.
+	probe encoder.Probe
+	// adopted is the manifest whose settings that read had, or nil for those of the worker.
+	adopted *segment.Manifest
 }
 
 // indexTitle runs the claim for an index pass. It publishes the complete probe, and then the record.
 func (e *Executor) indexTitle(ctx context.Context, task Task, name string) error {
 	ctx, task.waitForComparison = source.MarkSingleUse(ctx), task.file.StartComparison(ctx)
 	task.reportOpened()
-	pass := &indexPass{executor: e, task: task}
-	probe, err := pass.storeProbe(ctx, name)
+	pass := &indexPass{executor: e, task: task, name: name}
+	stored, err := pass.storeProbe(ctx)
+	// Without a new record, the previous one would remain the verdict.
+	if code := problem.GetCode(err); task.Segments.Start > 0 && (code == problem.SourceDamaged || code == problem.UnsupportedMedia) {
+		if task.NeedsCompleteProbe {
+			return errIncompleteProbe
+		}
+		pass.probe = encoder.Probe{Damage: err.Error()}
+		stored, err = e.loadTaskManifest(ctx, task, name)
+	}
 	if err != nil {
 		return err
 	}
-	record := segment.EncodeIndexRecord(pass.buildRecord(ctx, probe))
+	record := e.buildRecord(ctx, task, pass.probe, stored)
 	if ctx.Err() != nil {
 		return ctx.Err() // The times are those of an unfinished encode.
-	} else if pass.result.Status != encoder.IndexOK && task.OnDamage != nil {
-		task.OnDamage(problem.Errorf(problem.SourceDamaged, "%s", pass.result.Detail))
+	} else if pass.probe.Damage != "" && task.OnDamage != nil {
+		task.OnDamage(problem.Errorf(problem.SourceDamaged, "%s", pass.probe.Damage))
 	}
 	return e.newPublisher(ctx, task)(task.Segments.Start, record)
-}
-
-// newProbeFunc returns a probeFunc whose results share nothing that a comparison or a publish modifies.
-func (p *indexPass) newProbeFunc(ctx context.Context) probeFunc {
-	return func(prober encoder.Encoder, file source.File) (encoder.Probe, error) {
-		if p.result == nil {
-			if err := p.readSource(ctx, prober, file); err != nil {
-				return encoder.Probe{}, err
-			}
-		}
-		return cloneProbe(p.result.Probe)
-	}
 }
 
 func cloneProbe(probe encoder.Probe) (encoder.Probe, error) {
@@ -81,110 +80,150 @@ func indexSource(
 	case result.Probe.Manifest == nil:
 		err = problem.Errorf(problem.SourceDamaged, "%s", result.Detail)
 	default:
-		result.Probe.Manifest.Index = segment.IndexedManifestIndex
+		if result.Probe.Manifest.Index = segment.IndexedManifestIndex; result.Status != encoder.IndexOK {
+			result.Probe.Damage = cmp.Or(result.Detail, string(result.Status))
+		}
 	}
 	return result, err
 }
 
-func (p *indexPass) readSource(ctx context.Context, prober encoder.Encoder, file source.File) error {
+// readSource returns a complete probe with the settings of stored or, if that is nil, those of the worker. It reads the source
+// unless the previous read had the same settings. The result shares nothing that a comparison or a publish modifies.
+func (p *indexPass) readSource(ctx context.Context, stored *segment.Manifest) (encoder.Probe, error) {
+	e, prober := p.executor, p.executor.config.Encoder
+	if _, isReprober := prober.(encoder.Reprober); !isReprober || stored == nil || stored.IsObsolete() {
+		stored = nil
+	} else {
+		prober = e.adoptSettings(stored)
+	}
+	if p.probe.Manifest == nil || (p.adopted == nil) != (stored == nil) || stored != nil && stored.Index != p.adopted.Index {
+		readFile := func(prober encoder.Encoder, file source.File) (encoder.Probe, error) {
+			result, err := indexSource(ctx, prober, p.task.Title, file, p.newPacer(ctx))
+			return result.Probe, err
+		}
+		probe, err := e.probeWithOrigin(ctx, p.task, p.name, prober, readFile)
+		if err != nil {
+			return probe, err
+		} else if probe.Damage != "" && p.task.NeedsCompleteProbe {
+			return probe, errIncompleteProbe
+		}
+		p.probe, p.adopted = probe, stored
+	}
+	return cloneProbe(p.probe)
+}
+
+// newPacer returns the progress function of one read, which blocks while other work needs the core.
+func (p *indexPass) newPacer(ctx context.Context) func(offset int64) error {
 	resumedAt := time.Now()
-	result, err := indexSource(ctx, prober, p.task.Title, file, func(int64) error {
+	return func(int64) error {
 		if p.executor.remuxCount.Load() > 0 { // They take no slot, and so cannot preempt the pass.
 			_ = wait.Sleep(ctx, min(passIdleRatio*time.Since(resumedAt), maxPassPause))
 		}
 		err := p.task.Suspension.WaitUntilResumed(ctx)
 		resumedAt = time.Now()
 		return err
-	})
-	if err != nil {
-		return err
-	} else if result.Status != encoder.IndexOK && p.task.NeedsCompleteProbe {
-		return errIncompleteProbe
 	}
-	p.result = &result
-	return nil
 }
 
-// storeProbe returns the complete probe once the store has it, or one with the same output.
-func (p *indexPass) storeProbe(ctx context.Context, name string) (encoder.Probe, error) {
+// storeProbe reads the source, and returns the manifest in effect once the store has all that the version can use of the result.
+func (p *indexPass) storeProbe(ctx context.Context) (*segment.Manifest, error) {
 	e, task := p.executor, p.task
-	stored, err := e.loadTaskManifest(ctx, task, name)
-	switch _, isDescriber := e.config.Catalog.(source.Describer); {
-	case isDescriber && err == nil:
-		return encoder.Probe{Manifest: stored}, p.readSource(ctx, e.config.Encoder, task.getEncoderFile())
-	case errors.Is(err, model.ErrNotFound):
-		probe, err := e.examineSource(ctx, task, name, true, func(ctx context.Context, task Task, name string) (encoder.Probe, error) {
-			return e.probeWithOrigin(ctx, task, name, e.config.Encoder, p.newProbeFunc(ctx))
+	stored, err := e.reloadManifest(ctx, task, p.name)
+	if _, isDescriber := e.config.Catalog.(source.Describer); isDescriber && err == nil {
+		_, err = p.readSource(ctx, nil)
+		p.probe.Manifest = stored
+		return stored, err
+	} else if errors.Is(err, model.ErrNotFound) {
+		probe, probeErr := e.examineSource(ctx, task, p.name, true, func(ctx context.Context, _ Task, _ string) (encoder.Probe, error) {
+			return p.readSource(ctx, nil)
 		})
-		if err != nil {
-			return probe, err
+		if probeErr != nil {
+			return nil, probeErr
 		} else if err := e.commitIndexedProbe(ctx, task, probe, 0); err != nil {
-			return probe, err
+			return nil, err
 		}
 		task.usedProbe.Store(nil) // The next load sets it to the stored manifest, which can be that of a concurrent probe.
-	case err != nil:
-		return encoder.Probe{}, err
+		if stored, err = e.reloadManifest(ctx, task, p.name); err == nil && isSameProbe(stored, probe.Manifest) {
+			return stored, nil
+		}
 	}
-	return p.storeLaterProbe(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return p.storeLaterProbe(ctx, stored)
 }
 
-// storeLaterProbe is storeProbe for a version that has a manifest.
-func (p *indexPass) storeLaterProbe(ctx context.Context, name string) (encoder.Probe, error) {
+// storeLaterProbe is storeProbe for a version whose manifest in effect is stored.
+func (p *indexPass) storeLaterProbe(ctx context.Context, stored *segment.Manifest) (*segment.Manifest, error) {
 	e, task := p.executor, p.task
-	probe, err := e.reprobeTitle(ctx, task, name, segment.IndexedManifestIndex, p.newProbeFunc(ctx))
-	if p.result == nil || err != nil && !errors.Is(err, segment.ErrSuperseded) && !errors.Is(err, errUnconfirmedOutput) {
-		return probe, err
+	probe, err := p.readSource(ctx, stored)
+	if err != nil {
+		return nil, err
 	}
-	stored, storedErr := e.reloadManifest(ctx, task, name)
-	if err == nil && storedErr == nil { // An upgrade can have added copied tracks during the pass.
-		err = encoder.CompareFields(stored.Original, probe.Manifest.OmitAddedCopies(stored).Original)
-	}
+	difference := e.confirmProbe(ctx, task, stored, &probe)
+	e.bypassManifest(ctx, task, difference)
+	current, err := e.reloadManifest(ctx, task, p.name)
+	isDifferent := errors.Is(difference, segment.ErrSuperseded)
 	switch {
-	case storedErr != nil:
-		return probe, storedErr
-	case errors.Is(err, errUnconfirmedOutput):
-		probe.Manifest.Original = stored.Original // The record describes the stored version, and names the damage.
-		return probe, nil
-	case stored.Index != segment.IndexedManifestIndex && err == nil:
-		return probe, e.commitIndexedProbe(ctx, task, probe, segment.IndexedManifestIndex)
-	case stored.Index != segment.IndexedManifestIndex:
-	case p.result.Status != encoder.IndexOK, err == nil && slices.Equal(stored.EncoderData, probe.Manifest.EncoderData):
-		return probe, nil // The store has all that this pass has read.
+	case err != nil:
+		return nil, err
+	case current.Index != stored.Index:
+		if current.Index < stored.Index && p.adopted != nil {
+			p.adopted = current // A manifest is bypassed only for one with the same tracks.
+		}
+		return p.storeLaterProbe(ctx, current)
+	case errors.Is(difference, errUnconfirmedOutput), isDifferent && probe.Damage != "" && stored.IsIndexed():
+		return stored, nil // The damage can explain the difference.
+	case isDifferent:
+		return nil, p.supersedeVersion(ctx, difference)
+	case difference != nil || !addsToManifest(probe, stored):
+		return stored, difference
+	case probe.IsIncomplete && !probe.WasIncomplete:
+		probe.Manifest.Original = stored.Original // Another track would depend on the gap, and end the version after the repair.
 	}
-	return probe, p.supersedeVersion(ctx, probe.Manifest.Origin, err)
+	lastIndex := max(e.findLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted()), stored.Index)
+	probe.Manifest.Index = max(lastIndex+1, segment.IndexedManifestIndex)
+	if err := e.commitIndexedProbe(ctx, task, probe, probe.Manifest.Index); err != nil {
+		return nil, err
+	}
+	return e.reloadManifest(ctx, task, p.name)
 }
 
-// supersedeVersion gives the next generation the result of the pass, for which its viewers would otherwise wait again.
-func (p *indexPass) supersedeVersion(ctx context.Context, origin segment.Origin, difference error) error {
+// addsToManifest reports whether probe, the confirmed result of a pass, must follow stored.
+func addsToManifest(probe encoder.Probe, stored *segment.Manifest) bool {
+	if !stored.IsIndexed() {
+		return !probe.IsIncomplete || probe.WasIncomplete || probe.AddsPacketIndex
+	}
+	return probe.Damage == "" && (len(probe.Manifest.Original.Tracks) > len(stored.Original.Tracks) ||
+		probe.Manifest.Origin.SidecarRevision != stored.Origin.SidecarRevision)
+}
+
+// supersedeVersion first probes the next generation, whose viewers would otherwise wait for a pass.
+// That has the worker's settings, like any new version.
+func (p *indexPass) supersedeVersion(ctx context.Context, difference error) error {
 	e, title := p.executor, p.task.Title
 	next := p.task
 	next.Title = segment.NewTitleRef(title.ID, title.Revision, e.config.Profile, title.Generation+1)
-	probe, err := cloneProbe(p.result.Probe)
-	if err != nil {
-		return err
+	probe, probeErr := p.readSource(ctx, nil)
+	if probeErr == nil {
+		next.indexRecord = e.buildRecord(ctx, p.task, probe, probe.Manifest)
 	}
-	record := segment.EncodeIndexRecord(p.buildRecord(ctx, probe))
-	difference = cmp.Or(difference, errors.New("a chunk that an earlier index pass lacked is readable"))
 	failure := e.explainFailure(ctx, p.task, fmt.Errorf("%w: %w", encoder.ErrNeedsFullProbe, difference))
-	if problem.GetCode(failure) != problem.VersionGone || ctx.Err() != nil {
+	if problem.GetCode(failure) != problem.VersionGone || ctx.Err() != nil || probeErr != nil {
 		return failure
 	}
 	// The demand for the superseded version can end at any time. After a failure, the next one is indexed anew.
 	ctx, cancel := context.WithTimeout(e.publishContext, publishTimeout)
 	defer cancel()
 	_ = e.useSource(ctx, next, func(ctx context.Context, next Task, name string) (err error) {
-		next.waitForComparison, origin.Generation, origin.ProbedAt = next.file.StartComparison(ctx), next.Title.Generation, time.Now()
-		probe.Manifest.Origin = origin
+		next.waitForComparison = next.file.StartComparison(ctx)
+		probe.Manifest.Origin.Generation, probe.Manifest.Origin.ProbedAt = next.Title.Generation, time.Now()
 		probe, err = e.examineSource(ctx, next, name, true,
 			func(context.Context, Task, string) (encoder.Probe, error) { return probe, nil })
 		if err != nil {
 			return err
-		} else if err := e.commitIndexedProbe(ctx, next, probe, 0); err != nil {
-			return err
-		} else if stored, err := e.reloadManifest(ctx, next, name); err != nil || stored.Index != segment.IndexedManifestIndex {
-			return err
 		}
-		return e.publishObject(ctx, next, segment.TrackIndexRecord, 0, record)
+		return e.commitIndexedProbe(ctx, next, probe, 0)
 	})
 	return problem.Errorf(problem.VersionGone, "%s", failure.Error())
 }
@@ -201,18 +240,15 @@ func (e *Executor) commitIndexedProbe(ctx context.Context, task Task, probe enco
 	return err
 }
 
-// reloadManifest is loadTaskManifest, but does not assume that an indexed manifest is still missing.
-func (e *Executor) reloadManifest(ctx context.Context, task Task, name string) (*segment.Manifest, error) {
-	e.indexedManifests.Invalidate(e.newEpochKey(task.Title.Key(segment.TrackManifest, segment.IndexedManifestIndex)))
-	return e.loadTaskManifest(ctx, task, name)
-}
-
-func (p *indexPass) buildRecord(ctx context.Context, probe encoder.Probe) segment.IndexRecord {
-	task := p.task
-	record := encoder.MeasureEncodeTimes(ctx, p.executor.config.Encoder, encoder.Job{
-		Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
-		Suspension: task.Suspension,
-	}, task.GetBusyTime)
-	record.Damage, record.HasOriginal = p.result.Detail, probe.Manifest.FindTrack(segment.TrackOriginal) != nil
-	return record
+// buildRecord returns the encoded record of a pass that has yielded probe, for a version whose manifest in effect is stored.
+func (e *Executor) buildRecord(ctx context.Context, task Task, probe encoder.Probe, stored *segment.Manifest) []byte {
+	var record segment.IndexRecord
+	if probe.Manifest != nil {
+		record = encoder.MeasureEncodeTimes(ctx, e.config.Encoder, encoder.Job{
+			Title: task.Title, Manifest: probe.Manifest, File: task.getEncoderFile(), LoadIndexPage: probe.LoadIndexPage,
+			Suspension: task.Suspension,
+		}, task.GetBusyTime)
+	}
+	record.Damage, record.HasOriginal = probe.Damage, stored.FindTrack(segment.TrackOriginal) != nil
+	return segment.EncodeIndexRecord(record)
 }

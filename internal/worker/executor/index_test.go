@@ -89,10 +89,26 @@ func TestAPassWithOtherOutputSupersedesTheVersionAndIndexesTheNext(t *testing.T)
 	require.Equal(t, 1, indexer.passCount)
 }
 
+// gapEncoder is a Reprober that finds the gap of a stored probe filled in each intact pass.
+type gapEncoder struct {
+	*indexingEncoder
+	encoder.Reprober
+}
+
+func (e gapEncoder) AdoptSettings(*segment.Manifest) encoder.Encoder { return e }
+
+func (gapEncoder) CompareOutput(_ context.Context, job encoder.Job, probe *encoder.Probe) error {
+	if probe.WasIncomplete = job.Manifest.HasUnreadRanges(); probe.WasIncomplete && !probe.IsIncomplete {
+		return encoder.ErrGapFilled
+	}
+	return nil
+}
+
 func TestAPassAfterARepairSupersedesTheDamagedVersion(t *testing.T) {
-	store, indexer := newRestorableStore(), newIndexingEncoder(func(result *encoder.IndexResult) {
-		result.Status, result.Detail, result.Probe.Manifest.EncoderData = encoder.IndexDamaged, "chunk 1 is missing", []byte(`"unread"`)
-	})
+	store, indexer := newRestorableStore(), gapEncoder{indexingEncoder: newIndexingEncoder(func(result *encoder.IndexResult) {
+		result.Status, result.Detail, result.Probe.IsIncomplete = encoder.IndexDamaged, "chunk 1 is missing", true
+		result.Probe.Manifest.EncoderData = []byte(`{"UnreadRanges":[{}]}`)
+	})}
 	for range 2 {
 		require.NoError(t, store.newWorker(t, indexer)(segment.TrackIndexRecord))
 		require.Equal(t, "chunk 1 is missing", store.readIndexRecord(t, testTitle).Damage)

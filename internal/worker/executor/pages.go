@@ -83,7 +83,11 @@ func (e *Executor) publishProbe(ctx context.Context, task Task, probe encoder.Pr
 			if manifest.Index > 0 && pages.Wait() != nil {
 				return pages.Wait()
 			}
-			return cmp.Or(e.publishObject(ctx, task, segment.TrackManifest, task.Segments.Start, encodedManifest), pages.Wait())
+			_, isWinner, err := e.commitObject(ctx, task, task.Title.GetManifestKey(task.Segments.Start), encodedManifest)
+			if err := cmp.Or(err, pages.Wait()); err != nil || !isWinner || task.indexRecord == nil {
+				return err
+			}
+			return e.publishObject(ctx, task, segment.TrackIndexRecord, 0, task.indexRecord)
 		})
 	})
 }
@@ -123,21 +127,27 @@ func (e *Executor) newPageLoader(task Task, manifest *segment.Manifest) func(con
 	}
 }
 
-// substitutePage caches the pages of a new probe that have the digests in manifest. It fails with storeErr
-// unless the page number is among them. The version stays, because a restore can bring its object back.
+// substitutePage takes the page number from a new probe, or fails with storeErr.
+// The version stays, because a restore can bring its object back.
 func (e *Executor) substitutePage(
 	ctx context.Context, task Task, manifest *segment.Manifest, number uint32, storeErr error,
-) (substitute []byte, err error) {
+) ([]byte, error) {
 	probe, err := e.config.Encoder.Probe(ctx, task.Title, task.getEncoderFile())
-	err = cmp.Or(err, storeErr)
-	for other, page := range probe.IndexPages {
+	if e.cacheEqualPages(task, manifest, probe.IndexPages, number) {
+		return probe.IndexPages[number], nil
+	}
+	return nil, cmp.Or(err, storeErr)
+}
+
+// cacheEqualPages caches those of pages that have the digests in manifest, and reports whether the page number is among them.
+func (e *Executor) cacheEqualPages(task Task, manifest *segment.Manifest, pages [][]byte, number uint32) (isFound bool) {
+	for other, page := range pages {
 		if digest, isKnown := findPageDigest(manifest, uint32(other)); isKnown && xxhash.Sum64(page) == digest {
-			if e.indexPages.Set(e.newPageKey(task.Title.TitleVersion, manifest, uint32(other)), page); uint32(other) == number {
-				substitute, err = page, nil
-			}
+			e.indexPages.Set(e.newPageKey(task.Title.TitleVersion, manifest, uint32(other)), page)
+			isFound = isFound || uint32(other) == number
 		}
 	}
-	return substitute, err
+	return isFound
 }
 
 // loadPage waits up to pageTimeout for a page that can still be in transit.
@@ -162,9 +172,15 @@ func (e *Executor) loadPage(
 // rebuildPage repeats the probe of manifest, and publishes all of its pages in the background.
 func (e *Executor) rebuildPage(ctx context.Context, task Task, manifest *segment.Manifest, number uint32) ([]byte, error) {
 	probe, err := e.config.Encoder.Probe(ctx, task.Title, task.getEncoderFile())
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if hashPages(probe.IndexPages) != manifest.PagesHash {
+	case hashPages(probe.IndexPages) == manifest.PagesHash:
+	case e.cacheEqualPages(task, manifest, probe.IndexPages, number): // A subtitle file can have changed another page.
+		return probe.IndexPages[number], nil
+	case probe.IsIncomplete && !manifest.HasUnreadRanges():
+		return nil, errUnconfirmedOutput
+	default:
 		return nil, fmt.Errorf("%w: index page %d is missing, and a new probe yields other pages", segment.ErrSuperseded, number)
 	}
 	e.cachePages(task, manifest, probe.IndexPages)

@@ -33,8 +33,13 @@ func (e *Executor) rebuildCopies(
 func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Job, digest segment.Digest) ([]byte, error) {
 	isStored := func(rebuilt []byte) bool { return segment.ComputeDigest(rebuilt) == digest }
 	rebuilt, err := e.rebuildFromManifest(ctx, job, isStored)
-	for index, tried := segment.IndexedManifestIndex, job.Manifest.Index; rebuilt == nil && err == nil && index >= 0; index-- {
-		manifest, loadErr := e.loadManifestAt(ctx, task.Title.Key(segment.TrackManifest, uint32(index)), task.file.IsEncrypted())
+	if rebuilt != nil {
+		return rebuilt, err
+	}
+	e.invalidateLastIndex(task.Title.TitleVersion)
+	lastIndex := max(e.findLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted()), segment.IndexedManifestIndex)
+	for index, tried := int(lastIndex), job.Manifest.Index; rebuilt == nil && err == nil && index >= 0; index-- {
+		manifest, loadErr := e.loadManifestAt(ctx, task.Title.GetManifestKey(uint32(index)), task.file.IsEncrypted())
 		if loadErr == nil && manifest.Index != tried && manifest.HasSegments(task.Track, task.Segments) {
 			job.Manifest, job.LoadIndexPage = manifest, e.newPageLoader(task, manifest)
 			rebuilt, err = e.rebuildFromManifest(ctx, job, isStored)

@@ -16,36 +16,27 @@ import (
 var errUnconfirmedOutput = problem.Errorf(problem.SourceDamaged,
 	"a chunk is missing or damaged, so a new probe cannot confirm the stored one: restore the chunk, or purge the title")
 
-// reprobeTitle returns the result of probeFile, as the later manifest at index of the task's version.
-// It fails with segment.ErrSuperseded unless that gives the output of the stored manifest.
-func (e *Executor) reprobeTitle(
-	ctx context.Context, task Task, name string, index uint32, probeFile probeFunc,
-) (encoder.Probe, error) {
-	stored, err := e.loadTaskManifest(ctx, task, name)
-	if err != nil {
-		return encoder.Probe{}, err
+// confirmProbe turns probe, a result of adoptSettings, into a later manifest of the task's version, whose
+// manifest in effect is stored. It fails with segment.ErrSuperseded unless both give the same output.
+func (e *Executor) confirmProbe(ctx context.Context, task Task, stored *segment.Manifest, probe *encoder.Probe) error {
+	if stored.IsObsolete() {
+		return fmt.Errorf("%w: its manifest does not determine what an earlier release has stored", segment.ErrSuperseded)
 	}
-	probe, err := e.probeWithOrigin(ctx, task, name, e.adoptSettings(stored), probeFile)
-	if err != nil {
-		return probe, err
-	} else if stored.IsObsolete() {
-		return probe, fmt.Errorf("%w: its manifest does not determine what an earlier release has stored", segment.ErrSuperseded)
-	}
-	err = e.compareOutput(ctx, task, stored, &probe)
+	err := e.compareOutput(ctx, task, stored, probe)
 	if errors.Is(err, segment.ErrSuperseded) && probe.IsIncomplete && !probe.WasIncomplete {
-		return probe, errUnconfirmedOutput
+		return errUnconfirmedOutput
 	} else if err != nil {
-		return probe, err
+		return err
 	}
 	// Gateways take the subtitles from another version unless the revision is that of the current sidecars.
 	hasStaleSubtitles := probe.HasStaleSubtitles && probe.Manifest.Origin.SidecarRevision == stored.Origin.SidecarRevision
-	probe.Manifest.Index, probe.Manifest.Origin = index, stored.Origin
+	probe.Manifest.Origin = stored.Origin
 	if _, isSubtitleVersion := task.Title.GetSidecarRevision(); hasStaleSubtitles && isSubtitleVersion {
-		return probe, fmt.Errorf("%w: its subtitles can have other cues now", segment.ErrSuperseded)
+		return fmt.Errorf("%w: its subtitles can have other cues now", segment.ErrSuperseded)
 	} else if hasStaleSubtitles {
 		probe.Manifest.Origin.SidecarRevision = segment.UnknownSidecarRevision
 	}
-	return probe, nil
+	return nil
 }
 
 // adoptSettings returns the encoder whose probe can repeat stored.
@@ -88,7 +79,15 @@ func (e *Executor) listStoredKeys(ctx context.Context, title segment.TitleRef) (
 // upgradeSource returns the probe that replaces the outdated manifest of the task's title. If the
 // source cannot be probed, the version stays, because its ready segments may be all that still plays.
 func (e *Executor) upgradeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
-	probe, err := e.reprobeTitle(ctx, task, name, segment.ProbeRevision, e.newProbeFunc(ctx, task))
+	stored, err := e.loadTaskManifest(ctx, task, name)
+	if err != nil {
+		return encoder.Probe{}, err
+	}
+	probe, err := e.probeWithOrigin(ctx, task, name, e.adoptSettings(stored), e.newProbeFunc(ctx, task))
+	if err == nil {
+		probe.Manifest.Index = segment.ProbeRevision
+		err = e.confirmProbe(ctx, task, stored, &probe)
+	}
 	if problem.GetCode(err) == problem.UnsupportedMedia {
 		err = fmt.Errorf("%w: %s", segment.ErrSuperseded, err.Error())
 	}

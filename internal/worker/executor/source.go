@@ -40,6 +40,9 @@ func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error
 	task.reportOpened()
 	task.waitForComparison = task.file.StartComparison(ctx)
 	probe, err := e.examineSource(ctx, task, name, index == 0, runProbe)
+	if err == nil {
+		task.indexRecord, err = e.buildSuccessorRecord(ctx, task, probe)
+	}
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
 )
@@ -93,7 +93,7 @@ func (r *UnreadRecorder) SelectRanges() (selected []source.Range) {
 	return selected
 }
 
-// CheckUnreadRanges fails with segment.ErrSuperseded if one of ranges, which the probe could not read, is readable now.
+// CheckUnreadRanges fails with encoder.ErrGapFilled if one of ranges, which the probe could not read, is readable now.
 func CheckUnreadRanges(ctx context.Context, file source.File, ranges []source.Range) error {
 	var group errgroup.Group
 	for _, unread := range ranges {
@@ -104,7 +104,7 @@ func CheckUnreadRanges(ctx context.Context, file source.File, ranges []source.Ra
 			_, err := io.Copy(io.Discard,
 				io.NewSectionReader(source.NewReader(source.LimitReadAhead(ctx, 0), file), unread.Start, unread.Length()))
 			if err == nil {
-				return fmt.Errorf("%w: the probe could not read offset %d, which is readable now", segment.ErrSuperseded, unread.Start)
+				return fmt.Errorf("%w at offset %d", encoder.ErrGapFilled, unread.Start)
 			} else if problem.GetCode(err) == problem.SourceDamaged {
 				return nil
 			}

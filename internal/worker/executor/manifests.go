@@ -1,0 +1,121 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
+)
+
+const (
+	maxTrackedVersionCount = 100_000
+	// bypassDuration is limited, because a chunk can be lost again.
+	bypassDuration = 10 * time.Minute
+)
+
+// newLastIndexCache holds the results of findLastIndex. It refreshes an entry in the background.
+func newLastIndexCache() *otter.Cache[cacheKey, uint32] {
+	const refreshInterval = 5 * time.Second
+	return otter.Must(&otter.Options[cacheKey, uint32]{
+		MaximumSize: maxTrackedVersionCount, RefreshCalculator: otter.RefreshWriting[cacheKey, uint32](refreshInterval),
+	})
+}
+
+// newBypassCache holds, by the key of a manifest, the time at which bypassManifest has selected it.
+func newBypassCache() *otter.Cache[cacheKey, time.Time] {
+	return otter.Must(&otter.Options[cacheKey, time.Time]{MaximumSize: maxTrackedVersionCount})
+}
+
+// loadManifest returns the manifest in effect at a recent read of the store. All manifests of title give the same output.
+func (e *Executor) loadManifest(
+	ctx context.Context, title segment.TitleVersion, name string, isSealed bool,
+) (*segment.Manifest, error) {
+	if describer, ok := e.config.Catalog.(source.Describer); ok {
+		return describer.Describe(name)
+	}
+	first, err := e.loadManifestAt(ctx, title.GetManifestKey(0), isSealed)
+	if err != nil {
+		return nil, err
+	}
+	if index := e.findLastIndex(ctx, title, isSealed); index > 0 {
+		key := title.GetManifestKey(index)
+		if bypassedAt, _ := e.bypassedManifests.GetIfPresent(e.newEpochKey(key)); time.Since(bypassedAt) > bypassDuration {
+			if indexed, err := e.loadManifestAt(ctx, key, isSealed); err == nil {
+				return indexed, nil
+			}
+		}
+	}
+	return e.preferUpgrade(ctx, title, first, isSealed)
+}
+
+// preferUpgrade returns the manifest that an upgrade has made of first, if there is one, and otherwise first.
+func (e *Executor) preferUpgrade(
+	ctx context.Context, title segment.TitleVersion, first *segment.Manifest, isSealed bool,
+) (*segment.Manifest, error) {
+	if !first.IsOutdated() || first.IsObsolete() {
+		return first, nil
+	}
+	upgraded, err := e.loadManifestAt(ctx, title.GetManifestKey(segment.ProbeRevision), isSealed)
+	if errors.Is(err, model.ErrNotFound) {
+		return first, nil
+	}
+	return upgraded, err
+}
+
+// findLastIndex returns the index of the last manifest that an index pass has added to title, or 0, as of a recent read.
+func (e *Executor) findLastIndex(ctx context.Context, title segment.TitleVersion, isSealed bool) uint32 {
+	load := func(ctx context.Context, key cacheKey) (last uint32, _ error) {
+		manifest, err := e.loadManifestAt(ctx, key.Key, isSealed)
+		for err == nil {
+			index := max(manifest.Index+1, last+1, segment.IndexedManifestIndex)
+			if manifest, err = e.loadManifestAt(ctx, title.GetManifestKey(index), isSealed); err == nil {
+				last = index
+			}
+		}
+		return last, nil
+	}
+	last, _ := e.lastIndexes.Get(ctx, e.newEpochKey(title.GetManifestKey(0)), otter.LoaderFunc[cacheKey, uint32](load))
+	return last
+}
+
+func (e *Executor) invalidateLastIndex(title segment.TitleVersion) {
+	e.lastIndexes.Invalidate(e.newEpochKey(title.GetManifestKey(0)))
+}
+
+// reloadManifest is loadTaskManifest, but reads the store for manifests that an index pass has added.
+func (e *Executor) reloadManifest(ctx context.Context, task Task, name string) (*segment.Manifest, error) {
+	e.invalidateLastIndex(task.Title.TitleVersion)
+	return e.loadTaskManifest(ctx, task, name)
+}
+
+// bypassManifest reports whether the task can be repeated with another manifest after failure. That is the case if a pass
+// has added a manifest while a chunk was missing, the chunk is back, and an earlier manifest has all of its tracks.
+func (e *Executor) bypassManifest(ctx context.Context, task Task, failure error) bool {
+	if !errors.Is(failure, encoder.ErrGapFilled) {
+		return false
+	}
+	title, isSealed := task.Title.TitleVersion, task.file.IsEncrypted()
+	e.invalidateLastIndex(title)
+	key := title.GetManifestKey(e.findLastIndex(ctx, title, isSealed))
+	last, lastErr := e.loadManifestAt(ctx, key, isSealed)
+	earlier, err := e.loadManifestAt(ctx, title.GetManifestKey(0), isSealed)
+	if err == nil {
+		earlier, err = e.preferUpgrade(ctx, title, earlier, isSealed)
+	}
+	switch {
+	case err != nil || lastErr != nil || last.Index <= earlier.Index || earlier.IsOutdated():
+		return false
+	case !last.HasUnreadRanges():
+		return true // A pass has replaced the manifest since the task loaded it.
+	case earlier.HasUnreadRanges() || encoder.CompareFields(earlier, last) != nil:
+		return false
+	}
+	e.bypassedManifests.Set(e.newEpochKey(key), time.Now())
+	return true
+}
