@@ -26,6 +26,8 @@ type fakeStore struct {
 	backpressure demand.Backpressure
 	// listingDelay is the duration of ListEntries.
 	listingDelay time.Duration
+	// readDelay is the duration of Get.
+	readDelay    time.Duration
 	listingCount int
 	listingErr   error
 	// readErrors maps a segment.Key to the error of its reads.
@@ -55,7 +57,7 @@ func (s *fakeStore) ListEntries(_ context.Context, titleID string) (entries []mo
 	}
 	for key := range s.objects {
 		if key.Title.TitleHash == segment.HashTitle(titleID) && !s.retired[key.Title] {
-			entries = append(entries, model.Entry{Key: key})
+			entries = append(entries, model.Entry{Key: key, IsSealed: s.objects[key].IsSealed})
 		}
 	}
 	return entries, nil
@@ -77,6 +79,7 @@ func (s *fakeStore) purgeVersion(title segment.TitleVersion) {
 }
 
 func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object, error) {
+	time.Sleep(s.readDelay)
 	if err, hasError := s.readErrors.Load(key); hasError {
 		return storeclient.Object{}, err.(error)
 	}

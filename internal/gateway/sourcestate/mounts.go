@@ -106,12 +106,13 @@ func (t *Tracker) loadMountedStatus(ctx context.Context, id string, previous Sta
 
 // confirmAbsence repeats the look-up that gave status between two checks of the mounts, because they can change meanwhile.
 func (t *Tracker) confirmAbsence(ctx context.Context, id, name string, previous, status Status) (Status, error) {
+	resume := suspendSilence(ctx)
 	knownMounts, knownVersion, isKnown := t.findKnownMounts(ctx, id)
 	expected, err := t.checkLoggedMounts(ctx, name)
 	if err != nil {
 		expected, err = t.readExpectedMounts(ctx, id, knownVersion)
 	}
-	if isKnown {
+	if resume(); isKnown {
 		expected = append(expected, knownMounts...)
 	} else if err != nil && previous.NotFoundErr == nil {
 		return status, problem.Errorf(problem.Busy, "title %q is missing, and %w: %w", id, errUnreadableMounts, err)
@@ -214,6 +215,17 @@ type appliedEntryLister interface {
 	ListAppliedEntries(ctx context.Context, titleID string) ([]model.Entry, error)
 }
 
+// listAvailableEntries returns the entries of title id. They can lack the latest commits while the store cannot commit.
+func (t *Tracker) listAvailableEntries(ctx context.Context, id string) ([]model.Entry, error) {
+	entries, err := t.config.Store.ListEntries(ctx, id)
+	if lister, isLister := t.config.Store.(appliedEntryLister); isLister && err != nil {
+		if applied, appliedErr := lister.ListAppliedEntries(ctx, id); appliedErr == nil {
+			return applied, nil
+		}
+	}
+	return entries, err
+}
+
 // readExpectedMounts returns the recorded mounts of the versions of title id that are not replaced, deleted or excluded.
 func (t *Tracker) readExpectedMounts(
 	ctx context.Context, id string, excluded segment.TitleVersion,
@@ -224,12 +236,7 @@ func (t *Tracker) readExpectedMounts(
 	defer t.mounts.listings.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, SourceTimeout/2)
 	defer cancel()
-	entries, err := t.config.Store.ListEntries(ctx, id)
-	if lister, isLister := t.config.Store.(appliedEntryLister); isLister && err != nil {
-		if applied, appliedErr := lister.ListAppliedEntries(ctx, id); appliedErr == nil {
-			entries, err = applied, nil
-		}
-	}
+	entries, err := t.listAvailableEntries(ctx, id)
 	counts := CountEntries(entries)
 	for first, count := range counts {
 		version := first.Title

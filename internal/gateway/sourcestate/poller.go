@@ -12,10 +12,12 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 const (
-	// SourceTimeout bounds a call of the source, and sourceWaitTimeout the wait for it of a request that can do without it.
+	// SourceTimeout is the silence of the source after which a load fails. A request that can do without the source stops waiting
+	// after a silence of sourceWaitTimeout, or of twice the time that the source's answers have lately taken.
 	SourceTimeout     = 6 * time.Second
 	sourceWaitTimeout = time.Second
 	// maxPolledBytes holds about 100,000 titles. Each takes entryOverheadBytes, and idCopyCount times the length of its ID.
@@ -26,7 +28,11 @@ const (
 	maxEvidenceAge = time.Second
 )
 
-var errSourceTimeout = problem.Errorf(problem.Busy, "the source did not answer in time")
+var (
+	errSourceTimeout = problem.Errorf(problem.Busy, "the source did not answer in time")
+	// errLoadPending is no outage, so the last known value cannot replace the result.
+	errLoadPending = problem.Errorf(problem.Busy, "the look-up of the title in the source has not ended yet")
+)
 
 // IsSourceFailure reports whether err means that the source has failed or has not answered.
 func IsSourceFailure(err error) bool {
@@ -43,6 +49,10 @@ type poller[Value any] struct {
 	isFound func(value Value) bool
 	// isListed, if set, reports whether a listing of the source has had title id.
 	isListed func(id string) bool
+	// observesAnswers makes each answer of the source restart the timeouts. It needs loads of few requests.
+	observesAnswers bool
+	// answerDelay is the loadProgress.firstAnswerDelay of the last load that has succeeded.
+	answerDelay atomic.Int64
 	// A client can fill otherQueue by naming missing titles, so the titles that were found have their own.
 	foundQueue, otherQueue *loadQueue
 	states                 *otter.Cache[string, *pollState[Value]]
@@ -72,9 +82,8 @@ type pollState[Value any] struct {
 	latest atomic.Pointer[Observation[Value]]
 
 	mutex sync.Mutex
-	// loaded is closed when the load in progress, which began at startedAt, ends. It is nil between loads.
-	loaded    chan struct{}
-	startedAt time.Time
+	// progress is nil between loads.
+	progress *loadProgress
 }
 
 func newPoller[Value any](lifetime context.Context, load func(context.Context, string, Value) (Value, error)) *poller[Value] {
@@ -111,7 +120,7 @@ func (p *poller[Value]) updateLatest(id string, update func(*Observation[Value])
 }
 
 // reloadValue shares one call of the source among concurrent requests. It waits
-// until ctx is done, or until that call has lasted timeout. With timeout 0 it queues no call behind others.
+// until ctx is done, or until the source has been silent for timeout. With timeout 0 it queues no call behind others.
 func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time.Duration) *Observation[Value] {
 	state := p.getState(id)
 	state.mutex.Lock()
@@ -119,20 +128,21 @@ func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time
 	if p.isFound != nil && p.isFound(state.latest.Load().Value) {
 		queue = p.foundQueue
 	}
-	if state.loaded == nil && (timeout > 0 || !queue.isSaturated()) {
+	if state.progress == nil && (timeout > 0 || !queue.isSaturated()) {
 		queue.loadCount.Add(1)
-		state.loaded, state.startedAt = make(chan struct{}), time.Now()
-		go p.runLoad(strings.Clone(id), state, queue, storeview.Flow{ID: storeview.GetFlow(ctx).ID})
+		state.progress = newLoadProgress()
+		go p.runLoad(strings.Clone(id), state, state.progress, queue, storeview.Flow{ID: storeview.GetFlow(ctx).ID})
 	}
-	loaded, remaining := state.loaded, timeout-time.Since(state.startedAt)
+	progress := state.progress
 	state.mutex.Unlock()
-	select {
-	case <-loaded:
-		return state.latest.Load()
-	case <-time.After(remaining):
-	case <-ctx.Done():
+	err := errSourceTimeout
+	if timeout > 0 {
+		timeout = max(timeout, min(2*time.Duration(p.answerDelay.Load()), SourceTimeout))
+		if err = progress.waitWhileAnswered(ctx, progress.done, timeout); err == nil {
+			return state.latest.Load()
+		}
 	}
-	return &Observation[Value]{Value: state.latest.Load().Value, Err: errSourceTimeout}
+	return &Observation[Value]{Value: state.latest.Load().Value, Err: err}
 }
 
 // confirmValue returns observed if it is recent enough to be recorded in the store, and otherwise asks the source again.
@@ -143,27 +153,35 @@ func (p *poller[Value]) confirmValue(ctx context.Context, id string, observed *O
 	return p.reloadValue(ctx, id, SourceTimeout)
 }
 
-// runLoad ends after SourceTimeout, even though a call into a hung file system does not.
-func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQueue, flow storeview.Flow) {
-	ctx, cancel := context.WithTimeout(p.lifetime, SourceTimeout)
+// runLoad ends after a silence of SourceTimeout, even though a call into a hung file system does not.
+func (p *poller[Value]) runLoad(
+	id string, state *pollState[Value], progress *loadProgress, queue *loadQueue, flow storeview.Flow,
+) {
+	ctx, cancel := context.WithCancel(context.WithValue(p.lifetime, progressKey{}, progress))
 	defer cancel()
+	if p.observesAnswers {
+		ctx = source.ObserveAnswers(ctx, progress.recordAnswer)
+	}
 	defer queue.loadCount.Add(-1)
 	if queue == p.otherQueue && queue.isSaturated() && p.isListed != nil && p.isListed(id) {
 		flow.ID = ^flow.ID // It takes turns with the client's unlisted titles.
 	}
-	results := make(chan Observation[Value], 1)
-	if queue.calls.AcquirePermit(storeview.WithFlow(ctx, flow)) == nil {
-		go func() {
-			defer queue.calls.ReleasePermit()
-			if value, err := p.load(ctx, id, state.latest.Load().Value); ctx.Err() == nil {
-				results <- Observation[Value]{Value: value, Err: err}
-			}
-		}()
-	}
+	var loaded Observation[Value]
+	done := make(chan struct{})
+	go func() {
+		if queue.calls.AcquirePermit(storeview.WithFlow(ctx, flow)) != nil {
+			return
+		}
+		defer queue.calls.ReleasePermit()
+		if loaded.Value, loaded.Err = p.load(ctx, id, state.latest.Load().Value); ctx.Err() == nil {
+			close(done)
+		}
+	}()
 	result := Observation[Value]{Err: errSourceTimeout}
-	select {
-	case result = <-results:
-	case <-ctx.Done():
+	if progress.waitWhileAnswered(ctx, done, SourceTimeout) == nil {
+		if result = loaded; result.Err == nil {
+			p.answerDelay.Store(int64(progress.getFirstAnswerDelay()))
+		}
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -174,6 +192,6 @@ func (p *poller[Value]) runLoad(id string, state *pollState[Value], queue *loadQ
 	if result.Err == nil && p.onLoad != nil {
 		p.onLoad(id, result.Value)
 	}
-	close(state.loaded)
-	state.loaded = nil
+	close(progress.done)
+	state.progress = nil
 }

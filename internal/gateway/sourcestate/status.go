@@ -1,7 +1,6 @@
 package sourcestate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -31,7 +30,9 @@ type Status struct {
 	// NotFoundErr is set instead if the source was reachable and lacked the title.
 	NotFoundErr                    error
 	isEncrypted, isEncryptionKnown bool
-	chunks                         endChunks
+	// isEncryptionProvisional means that the read that found a plain file can have preceded that of the revision.
+	isEncryptionProvisional bool
+	chunks                  endChunks
 	// isUnrecorded is shared by consecutive equal statuses. While it is set, the markers may be older than the status.
 	isUnrecorded *atomic.Bool
 	// excessMarkerTracks is shared likewise. It holds an excessMarker for each track in which the status has one.
@@ -68,13 +69,14 @@ func (s Status) inheritMarkerState(previous Status) Status {
 }
 
 // RequirePresence fails with problem.TitleNotFound if title id, whose version is about to
-// be served, has been deleted from the source. It waits at most sourceWaitTimeout for the source.
+// be served, has been deleted from the source. It waits for the source until that is silent for sourceWaitTimeout.
 func (t *Tracker) RequirePresence(ctx context.Context, id string, version segment.TitleVersion) error {
 	if t.describer != nil {
 		return nil
 	}
 	status := t.LookUpStatus(ctx, id)
-	if errors.Is(status.Err, errUnreadableMounts) && t.adoptRecordedMounts(ctx, id, version) {
+	if errors.Is(status.Err, errUnreadableMounts) && t.adoptRecordedMounts(ctx, id, version) ||
+		problem.GetCode(status.Err) == problem.SourceArchived && t.adoptEndChunks(ctx, id, version, status.Value.chunks) {
 		status = t.statuses.reloadValue(ctx, id, sourceWaitTimeout)
 	}
 	if status.Err == nil && status.Value.NotFoundErr != nil && status.Value.isUnrecorded != nil {
@@ -82,6 +84,8 @@ func (t *Tracker) RequirePresence(ctx context.Context, id string, version segmen
 	}
 	if status.Err == nil {
 		return status.Value.NotFoundErr
+	} else if errors.Is(status.Err, errLoadPending) {
+		return status.Err
 	} else if status.Value.IsNewerThanMarkers() {
 		if !status.Value.HasTitle() {
 			return status.Value.NotFoundErr
@@ -98,35 +102,6 @@ func (t *Tracker) RequirePresence(ctx context.Context, id string, version segmen
 			"gateways have disagreed about title %q, so only the source can confirm this version: %s", id, status.Err.Error())
 	}
 	return nil
-}
-
-// CheckSealing fails if an object of a version of title id is in clear although the title is encrypted. Only
-// sealed objects are authenticated, so the store could have forged it. An earlier version may have been a plain file.
-// It calls getContext only if it may have to wait, because the context of a request starts a timer.
-func (t *Tracker) CheckSealing(getContext func() context.Context, id string, version segment.TitleVersion, isSealed bool) error {
-	if isSealed || t.describer != nil {
-		return nil
-	}
-	if !sealed.IsEncryptedName(id) {
-		title := t.config.View.AcquireTitle(id, version)
-		defer title.Release()
-		status, wasSeenEncrypted := t.statuses.getLatest(id), isMarked(title, segment.TrackEncryptions)
-		if wasSeenEncrypted || status.Value.isEncrypted && status.Value.Title.TitleVersion != version {
-			status = t.statuses.reloadValue(getContext(), id, sourceWaitTimeout) // Another gateway may have seen a change first.
-		}
-		if wasSeenEncrypted && (status.Err != nil || !status.Value.isEncryptionKnown) {
-			return problem.Errorf(problem.VersionGone, "title %q was last seen encrypted: get the title again for its new URLs", id)
-		} else if !status.Value.isEncrypted {
-			return nil
-		}
-		if current, err := t.versions.SkipEndedGenerations(getContext(), status.Value.Title); err != nil {
-			return err
-		} else if current.TitleVersion != version {
-			return cmp.Or(status.Err, problem.Errorf(problem.VersionGone,
-				"title %q is now encrypted: get the title again for its new URLs", id))
-		}
-	}
-	return problem.Errorf(problem.WrongKey, "title %q is encrypted, but the store holds an unsealed object of it: purge it", id)
 }
 
 // InvalidateRevision makes the next look-up of title id ask the source.
@@ -149,10 +124,11 @@ func (t *Tracker) LookUpStatus(ctx context.Context, id string) *Observation[Stat
 
 // selectRefreshInterval retries a failure early, unless the source is throttling and the title can play without an answer.
 func (t *Tracker) selectRefreshInterval(status *Observation[Status]) time.Duration {
-	switch remote, _ := t.config.Catalog.(source.RemoteCatalog); {
-	case status.Err != nil && (!status.Value.HasTitle() || !errors.Is(status.Err, source.ErrThrottled)):
+	switch {
+	case status.Err != nil && (!status.Value.HasTitle() || !errors.Is(status.Err, source.ErrThrottled)),
+		status.Err == nil && status.Value.chunks.isUnreadable:
 		return statusRetryInterval
-	case remote != nil && remote.IsRemote() && !status.Value.IsNewerThanMarkers():
+	case t.isSourceRemote() && !status.Value.IsNewerThanMarkers():
 		return remoteRefreshInterval
 	}
 	return statusRefreshInterval
@@ -164,23 +140,29 @@ func (t *Tracker) loadStatus(ctx context.Context, id string, previous Status) (S
 		return Status{NotFoundErr: err}, nil
 	}
 	isEncrypted := sync.OnceValues(func() (bool, error) { return t.inspector.IsEncrypted(ctx, name) })
-	if t.inspector != nil && !previous.isEncryptionKnown && previous.NotFoundErr == nil {
+	isConcurrent := t.inspector != nil && !previous.isEncryptionKnown && previous.NotFoundErr == nil
+	if isConcurrent {
 		var inspection sync.WaitGroup
 		defer inspection.Wait()
 		inspection.Go(func() { _, _ = isEncrypted() })
 	}
 	revision, err := t.config.Catalog.GetRevision(ctx, name)
+	if problem.GetCode(err) == problem.SourceArchived {
+		if chunkErr := t.checkArchivedEndChunks(ctx, id, previous.chunks); problem.GetCode(chunkErr) == problem.TitleNotFound {
+			return Status{NotFoundErr: chunkErr, chunks: previous.chunks}.inheritMarkerState(previous), nil
+		}
+	}
 	if problem.GetCode(err) == problem.TitleNotFound {
 		return Status{NotFoundErr: err}.inheritMarkerState(previous), nil
 	} else if err != nil {
 		return Status{}, err
 	}
 	status := Status{Title: segment.NewTitleRef(id, revision, t.config.Profile, 0)}
-	if previous.isEncryptionKnown && previous.Title == status.Title {
+	if previous.isEncryptionKnown && !previous.isEncryptionProvisional && previous.Title == status.Title {
 		status = previous
 	} else if t.inspector != nil {
 		status.isEncrypted, err = isEncrypted()
-		status.isEncryptionKnown = err == nil
+		status.isEncryptionKnown, status.isEncryptionProvisional = err == nil, isConcurrent && !status.isEncrypted
 	}
 	status.chunks, err = t.checkEndChunks(ctx, status.Title, previous.chunks)
 	if problem.GetCode(err) == problem.TitleNotFound {

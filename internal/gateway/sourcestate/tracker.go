@@ -37,6 +37,7 @@ type Tracker struct {
 	mounts    *mountMemory
 	statuses  *poller[Status]
 	sidecars  *poller[sidecarStatus]
+	sealings  *poller[storedSealing]
 
 	guard              *provenance.Guard
 	audits             singleflight.Group
@@ -59,6 +60,9 @@ func NewTracker(lifetime context.Context, config Config, versions Versions) *Tra
 	t.inspector, _ = config.Catalog.(source.Inspector)
 	t.watchMountLog()
 	t.statuses, t.sidecars = newPoller(t.lifetime, t.loadMountedStatus), newPoller(t.lifetime, t.loadSidecars)
+	t.sealings = newPoller(t.lifetime, t.loadStoredSealing)
+	// In a large directory, the search for sidecars takes over 1,000 look-ups.
+	t.statuses.observesAnswers, t.sidecars.observesAnswers = true, t.isSourceRemote()
 	t.statuses.onLoad, t.statuses.isFound = t.startAudit, Status.HasTitle
 	if config.TitleIndex != nil {
 		t.statuses.isListed = func(id string) bool {
@@ -76,9 +80,14 @@ func NewTracker(lifetime context.Context, config Config, versions Versions) *Tra
 	return t
 }
 
-// ReloadStatus asks the source for the status of title id, and waits at most SourceTimeout.
+// ReloadStatus asks the source for the status of title id, and waits until that is silent for SourceTimeout.
 func (t *Tracker) ReloadStatus(ctx context.Context, id string) *Observation[Status] {
 	return t.statuses.reloadValue(ctx, id, SourceTimeout)
+}
+
+func (t *Tracker) isSourceRemote() bool {
+	remote, isRemoteCatalog := t.config.Catalog.(source.RemoteCatalog)
+	return isRemoteCatalog && remote.IsRemote()
 }
 
 // HasSourceFailed reports whether the latest look-up of title id in the source has failed.
@@ -97,7 +106,7 @@ func (t *Tracker) ReplaceStatus(
 	t.statuses.updateLatest(id, func(status *Observation[Status]) {
 		if status.Value.Title == outdated.Title && status.Value.isUnrecorded == outdated.isUnrecorded {
 			// The store cannot attest that a title is no longer encrypted.
-			status.Value = Status{Title: current, isEncrypted: outdated.isEncrypted}
+			status.Value = Status{Title: current, isEncrypted: outdated.isEncrypted, chunks: outdated.chunks}
 		}
 		restored = status.Value
 	})

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/mounts"
 )
 
@@ -102,6 +103,7 @@ func runGuarded[Result any](
 	} else if err != nil {
 		return zero, err
 	}
+	source.ReportAnswer(ctx)
 	return result, callErr
 }
 

@@ -69,7 +69,10 @@ func retryRequest[Result any](
 		if errors.Is(err, context.Canceled) {
 			err = cmp.Or(context.Cause(attemptContext), err)
 		}
-		return result, store.applyBudget(ctx, object, err)
+		if err = store.applyBudget(ctx, object, err); err == nil || problem.GetCode(err).IsPermanent() {
+			source.ReportAnswer(ctx)
+		}
+		return result, err
 	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttempts))
 }
 
