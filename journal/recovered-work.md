@@ -5,9 +5,9 @@ It mixed fixes, speed work and features, and the next release was to have no fea
 
 | Option | Result |
 |---|---|
-| Start from 15d1f199, and write the fixes again | Not chosen. It discards the peak's benchmark, the store's speed work and about 30 fixes with their tests |
-| Keep everything | Not chosen. The features had one test each by an independent tester at most, and add stored formats that would have to be kept for ever |
-| **Commit the sum, and reverse the features hunk by hunk (chosen)** | abf16724 is the sum, and the next commit removes the features. About 60 files had both kinds in one hunk, and were edited by hand |
+| Start from 15d1f199, and write the fixes again | Not chosen. It discards the peak's benchmark, the store's speed work and many fixes with their tests |
+| Keep everything | Not chosen. The features add stored formats that would have to be kept for ever |
+| **Commit the sum, and reverse the features hunk by hunk (chosen)** | abf16724 is the sum, and the next commit removes the features. Hunks with both kinds were edited by hand |
 
 ## What only abf16724 has
 
