@@ -89,6 +89,7 @@ const (
 	VoteWhileLagging           Name = "vote-while-lagging"
 	TouchKeepsOldOrder         Name = "touch-keeps-old-order"
 	MergeForgetsCommits        Name = "merge-forgets-commits"
+	ReplacedProcessCounts      Name = "replaced-process-counts"
 )
 
 // Further bugs that the tests of the index and of the store must report.

@@ -38,6 +38,9 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 		r.sendRefusal(message, cause)
 		return false
 	}
+	if r.rejectFencedMessage(message) {
+		return false
+	}
 	r.peers[from].lastMessageTick = r.tick
 	r.recordSenderAddress(message)
 	isFromMember := message.GetRaft() != nil || (notice != nil && !notice.GetIsReply())

@@ -85,7 +85,9 @@ type peer struct {
 	// poll is the latest poll, received at pollTick.
 	poll     *consensuspb.Message
 	pollTick int
-	snapshot *outgoingSnapshot
+	// pollerTick is the time of the latest message from the process that sent poll.
+	pollerTick int
+	snapshot   *outgoingSnapshot
 }
 
 // Replica is one start of one node.

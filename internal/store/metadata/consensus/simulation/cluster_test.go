@@ -155,6 +155,9 @@ func (sim *cluster) transmit(address string, message *consensuspb.Message) {
 	}
 	fmt.Fprintf(sim.trace, "%d%s", sim.now, encoded)
 	from, receiver := model.NodeID(message.GetFrom()), sim.nodes[message.GetTo()-1]
+	if receiver.predecessor != nil && receiver.predecessor.getAddress() == address {
+		receiver = receiver.predecessor
+	}
 	if sim.blockedLinks[from].Contains(receiver.id) || sim.drawBool(sim.lossRate) ||
 		(message.GetPollReply() != nil && receiver.ignoredRepliers.Contains(from)) {
 		return

@@ -24,7 +24,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.ErasureBeforeFlush,
 	failpoint.RemovalOfAnyIndex, failpoint.AdditionBeforeRelease, failpoint.DiskOfEarlierGeneration,
 	failpoint.ResumeByName, failpoint.UnsyncedSnapshotFile, failpoint.RetentionIgnoresProgress, failpoint.VoteWhileLagging,
-	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder,
+	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder, failpoint.ReplacedProcessCounts,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

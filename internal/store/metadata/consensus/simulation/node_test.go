@@ -45,6 +45,8 @@ type node struct {
 	queueEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
 	ignoredRepliers model.NodeSet
+	// predecessor is nil, or the machine that this one has replaced at another address. Its process may still run.
+	predecessor *node
 }
 
 // process is one start of a node, and the replica.Environment of its replica.
@@ -169,6 +171,9 @@ func (p *process) execute(call func()) {
 		p.coverage["expelled"]++
 		p.crash()
 		p.start()
+		return
+	case errors.Is(err, replica.ErrSuperseded) && p.nodes[p.id-1] != p.node:
+		p.crash()
 		return
 	case errors.Is(err, storage.ErrAbandoned) && p.predatesRestore:
 		p.coverage["refused abandoned disk"]++
