@@ -154,7 +154,7 @@ func (r *Reclaimer) WaitReclaimed(ctx context.Context, includesCompaction bool) 
 	}); err != nil {
 		return err
 	}
-	return r.syncFiles()
+	return cmp.Or(r.Log.EraseFailedWrites(), r.syncFiles())
 }
 
 // waitUntil calls isDoneLocked under the mutex.

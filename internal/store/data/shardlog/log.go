@@ -65,6 +65,8 @@ type Log struct {
 	files map[FileID]fileState
 	// damagedFiles holds the next result of CheckFiles.
 	damagedFiles map[FileID]struct{}
+	// failedWrites holds the synced size of each file that awaits EraseFailedWrites.
+	failedWrites map[FileID]int64
 }
 
 // Open opens or creates the log in directory.
@@ -76,7 +78,7 @@ func Open(directory string) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{
-		directory: directory, files: map[FileID]fileState{}, damagedFiles: map[FileID]struct{}{},
+		directory: directory, files: map[FileID]fileState{}, damagedFiles: map[FileID]struct{}{}, failedWrites: map[FileID]int64{},
 		smallAppends: make(chan pendingAppend, maxQueuedAppends), largeAppends: make(chan pendingAppend, maxQueuedAppends),
 	}
 	if err := log.loadFileStates(); err != nil {

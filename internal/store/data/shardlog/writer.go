@@ -85,6 +85,7 @@ func (l *Log) runWriter(queue <-chan pendingAppend) {
 			// After a failed sync the kernel may have dropped pages, so a later success would mean nothing.
 			w.closeFile()
 			l.fault.Store(new(err))
+			_ = l.EraseFailedWrites() // A purge repeats it, and reports the error.
 		}
 		l.queuedBytes.Add(-int64(byteCount))
 		for _, pending := range batch {
@@ -152,6 +153,7 @@ func (w *writer) writeBatch(batch []pendingAppend, byteCount int64) error {
 		err = errors.New("the file was deleted")
 	}
 	if err != nil {
+		w.log.recordFailedWrite(w.id, w.size)
 		return fmt.Errorf("append %d bytes to the shard log: %w", byteCount, err)
 	}
 	for index := 0; index < len(batch) && w.log.OnAppend != nil; index++ {
