@@ -73,6 +73,50 @@ func TestUnwatchedTitleMovesByAge(t *testing.T) {
 	})
 }
 
+func TestWatchedTitleDoesNotMoveByAShortAge(t *testing.T) {
+	directory := t.TempDir()
+	configure := func(config *store.Config) { config.ColdTier, config.ColdAge = directory, 20*time.Second }
+	runInVirtualTime(t, 1, configure, func(c *testCluster) {
+		watched, unwatched := c.publishValues("watched", 0, 5), c.publishValues("unwatched", 0, 5)
+		time.Sleep(15 * time.Second)
+		watcher, _ := c.startWatcher()
+		watcher.SubscribeRef(newTitle("watched"))
+		time.Sleep(50 * time.Second)
+		require.False(c.t, c.isHot(unwatched[0]))
+		require.True(c.t, c.isHot(watched[0]))
+		watcher.Unsubscribe(newTitle("watched").TitleVersion)
+		time.Sleep(30 * time.Second)
+		require.False(c.t, c.isHot(watched[0]))
+	})
+}
+
+func TestPinnedTitleCountsOnceHoweverOftenItIsWatched(t *testing.T) {
+	const maxCount = 600
+	directory := t.TempDir()
+	configure := func(config *store.Config) { config.ColdTier, config.MaxUnpackedCount = directory, maxCount }
+	runInVirtualTime(t, 1, configure, func(c *testCluster) {
+		c.setMinFreePercent(0, "pinned")
+		watcher, _ := c.startWatcher()
+		pinned := c.publishValues("pinned", 0, maxCount*3/10)
+		// A pass spans several rounds only if there are more titles than concurrent moves.
+		for number := range 1500 {
+			if number%500 == 0 { // The cursor passes the title between two watches.
+				watcher.SubscribeRef(newTitle("pinned"))
+				time.Sleep(2 * time.Second)
+				watcher.Unsubscribe(newTitle("pinned").TitleVersion)
+			}
+			time.Sleep(20 * time.Millisecond)
+			c.publishValues(fmt.Sprint(number), 0, 1)
+		}
+		for number := range 3 { // Each of these ends a pass, because all other titles together are no excess.
+			c.publishValues(fmt.Sprint("long-", number), 0, 2*maxCount)
+			time.Sleep(5 * time.Second)
+		}
+		require.LessOrEqual(c.t, c.countUnpackedEntries(), maxCount)
+		require.Empty(c.t, c.listPackNames(pinned))
+	})
+}
+
 func TestBackupReadsIdenticalBytesAfterItsPacksHaveMerged(t *testing.T) {
 	c, directory := startColdCluster(t)
 	var entries []model.Entry

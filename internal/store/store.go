@@ -59,6 +59,9 @@ const (
 	drainTimeout           = time.Second
 )
 
+// processCloseTimeout lets a node exit while its disk is stalled or full.
+const processCloseTimeout = 3 * time.Second
+
 // Config configures a store node. Start from DefaultConfig.
 type Config struct {
 	ID model.NodeID
@@ -87,7 +90,7 @@ type Config struct {
 	ScrubInterval time.Duration
 	// UploadTimeout is reclaim.Config.UploadTimeout.
 	UploadTimeout time.Duration
-	// ownsProcess lets the node pace the garbage collector.
+	// ownsProcess lets the node pace the garbage collector, and abandon a stalled disk at its shutdown.
 	ownsProcess bool
 }
 
@@ -181,11 +184,16 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	}
 	s.retiredTitles = otter.Must(&otter.Options[segment.TitleVersion, struct{}]{MaximumSize: maxCachedRetiredTitles})
 	s.exchange = transport.NewServer(s)
+	var closeTimeout time.Duration
+	if config.ownsProcess {
+		closeTimeout = processCloseTimeout
+	}
 	// The index is opened first, because its lock keeps a second process out of the data directory.
 	s.consensus, err = consensus.Open(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
 		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport, IsRestored: config.IsRestored,
 		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges, OnReceive: s.exchange.RecordConsensusBytes,
+		CloseTimeout: closeTimeout,
 	})
 	if err != nil {
 		return err
@@ -197,7 +205,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	s.index = s.consensus.GetIndex()
 	s.hub, err = watch.NewHub(watch.Config{
 		Index: s.index, Propose: s.proposeIfWritable, ReportRollback: s.consensus.ReportRollback, Logger: s.logger,
-		BacklogPath: filepath.Join(config.DataDirectory, watchBacklogName),
+		BacklogPath: filepath.Join(config.DataDirectory, watchBacklogName), MaxLag: config.ColdAge,
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 )
@@ -28,14 +29,18 @@ type entryLimit struct {
 	// cursor is the last title that was visited. A title that is being watched returns to the order at its
 	// old position with each commit, so starting at the first one would move the same few titles in tiny packs.
 	cursor index.Title
-	// pinnedCount sums the entries of the pinned titles before cursor.
-	pinnedCount int64
+	// pinnedCounts holds the entries of the pinned titles before cursor. A watch puts a title ahead of cursor again.
+	pinnedCounts map[segment.TitleVersion]int64
 	// movesPinned is set if the previous pass has found that pinned titles take half of the limit.
 	movesPinned bool
 }
 
 func newBufferLimiter(tier *Tier) *bufferLimiter {
-	return &bufferLimiter{mover: newMover(tier), metadata: entryLimit{isMetadata: true}}
+	return &bufferLimiter{
+		mover:    newMover(tier),
+		segments: entryLimit{pinnedCounts: map[segment.TitleVersion]int64{}},
+		metadata: entryLimit{pinnedCounts: map[segment.TitleVersion]int64{}, isMetadata: true},
+	}
 }
 
 func (l *bufferLimiter) enforceLimits(ctx context.Context) (err error) {
@@ -88,13 +93,18 @@ func (l *bufferLimiter) scanFromCursor(limit *entryLimit, pins admin.PinSet) ite
 			if err == nil && found.isPinned {
 				var totals index.Totals
 				totals, err = l.index.GetTotals(title.TitleVersion)
-				limit.pinnedCount += limit.selectCount(totals.Usage.CountEntries())
+				limit.pinnedCounts[title.TitleVersion] = limit.selectCount(totals.Usage.CountEntries())
 			}
 			if (err != nil || !found.isPinned || limit.movesPinned) && !yield(found, err) {
 				return
 			}
 		}
-		limit.cursor, limit.pinnedCount, limit.movesPinned = index.Title{}, 0, 2*limit.pinnedCount > l.MaxEntryCount
+		var pinnedCount int64
+		for _, count := range limit.pinnedCounts {
+			pinnedCount += count
+		}
+		limit.cursor, limit.movesPinned = index.Title{}, 2*pinnedCount > l.MaxEntryCount
+		clear(limit.pinnedCounts)
 	}
 }
 

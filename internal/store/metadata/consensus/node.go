@@ -24,11 +24,7 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-const (
-	defaultCheckpointBytes = 64 << 20
-	// closeTimeout bounds Close while the disk is stalled or full.
-	closeTimeout = 3 * time.Second
-)
+const defaultCheckpointBytes = 64 << 20
 
 // ErrStopped means that the node has shut down. A proposal may still have been applied.
 var ErrStopped = errors.New("store consensus has stopped")
@@ -58,6 +54,9 @@ type Config struct {
 	CheckpointBytes uint64
 	// IsRestored is storage.Config.IsRestored.
 	IsRestored bool
+	// CloseTimeout, if positive, bounds Close while the disk is stalled or full. The databases then
+	// keep running, and panic if their files vanish, so only a caller that exits afterwards may set it.
+	CloseTimeout time.Duration
 	// FS is the file system of Directory. nil selects that of the operating system.
 	FS vfs.FS
 }
@@ -163,11 +162,14 @@ func (n *Node) Close() error {
 	go func() {
 		result <- errors.Join(n.driver.Load().close(), n.storage.Index.Flush(), n.storage.RenewOriginMarker(), n.storage.Close())
 	}()
+	if n.config.CloseTimeout <= 0 {
+		return <-result
+	}
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(closeTimeout):
-		return fmt.Errorf("close %s: disk writes did not finish within %s", n.config.Directory, closeTimeout)
+	case <-time.After(n.config.CloseTimeout):
+		return fmt.Errorf("close %s: disk writes did not finish within %s", n.config.Directory, n.config.CloseTimeout)
 	}
 }
 

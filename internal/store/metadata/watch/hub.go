@@ -21,12 +21,8 @@ import (
 // behind is ended, and its client starts again from snapshots.
 const maxQueuedEvents = 200_000
 
-const (
-	// A subscription waits for the commit of a watch time that is older than maxRecordAge, and the times of
-	// subscribed titles are renewed each renewalInterval. With the time to commit them, that is model.MaxWatchTimeLag.
-	maxRecordAge    = model.MaxWatchTimeLag * 2 / 5
-	renewalInterval = model.MaxWatchTimeLag / 3
-)
+// minLag bounds the rate of the renewals of watch times.
+const minLag = time.Second
 
 // Config configures a Hub.
 type Config struct {
@@ -37,13 +33,18 @@ type Config struct {
 	BacklogPath string
 	// ReportRollback is consensus.Node.ReportRollback.
 	ReportRollback func(context.Context, segment.Epoch) error
-	Logger         *slog.Logger
+	// MaxLag, if positive, lowers model.MaxWatchTimeLag, for a reader that compares watch times with a shorter age.
+	MaxLag time.Duration
+	Logger *slog.Logger
 }
 
 // Hub distributes index changes to streams. It is safe for concurrent use.
 type Hub struct {
 	config   Config
 	recorder *recorder
+	// A subscription waits for the commit of a watch time that is older than maxRecordAge, and the times of
+	// subscribed titles are renewed each renewalInterval. With the time to commit them, that is Config.MaxLag.
+	maxRecordAge, renewalInterval time.Duration
 
 	mutex   sync.Mutex
 	streams map[*stream]struct{}
@@ -68,14 +69,16 @@ func (t subscribedTitle) isWatched() bool {
 // NewHub returns a hub without streams. The caller must call Run.
 func NewHub(config Config) (*Hub, error) {
 	recorder, err := newRecorder(config)
+	lag := min(max(cmp.Or(config.MaxLag, model.MaxWatchTimeLag), minLag), model.MaxWatchTimeLag)
 	return &Hub{
+		maxRecordAge: lag * 2 / 5, renewalInterval: lag / 3,
 		config: config, recorder: recorder, streams: map[*stream]struct{}{}, titles: map[segment.TitleVersion]subscribedTitle{},
 	}, err
 }
 
 // Run commits watch times until ctx is done.
 func (h *Hub) Run(ctx context.Context) {
-	for batches, renewals := time.Tick(recordInterval), time.Tick(renewalInterval); ; h.recorder.recordBatch(ctx) {
+	for batches, renewals := time.Tick(recordInterval), time.Tick(h.renewalInterval); ; h.recorder.recordBatch(ctx) {
 		select {
 		case <-ctx.Done():
 			return
@@ -118,7 +121,7 @@ func (h *Hub) observeEntries(subscriber *stream, recorded index.Title, isSuperse
 	}
 	subscribed.hasEntries, subscribed.isSuperseded = true, subscribed.isSuperseded || isSuperseded
 	h.titles[title] = subscribed
-	if subscribed.isWatched() && !recorded.WatchedAt.IsZero() && time.Since(recorded.WatchedAt) > maxRecordAge {
+	if subscribed.isWatched() && !recorded.WatchedAt.IsZero() && time.Since(recorded.WatchedAt) > h.maxRecordAge {
 		h.recorder.markWatched(title, subscribed.id, func() { subscriber.queueSnapshot(title) })
 		return true
 	}
