@@ -20,11 +20,15 @@ NODE_MODULES := web/node_modules/.package-lock.json
 HLS_MODULE := web/assets/vendor/hls.js
 CONCURRENT_PACKAGES := ./client $(addprefix ./internal/,gateway/... worker/... source/... store/data/... store/storeclient \
 	store/transport/... store/metadata/consensus store/metadata/watch scheduler scheduler/schedulerclient rpc/... provenance hedge fairshare)
+# These take most of the CPU time, and have no limit in real time that a busy core could break.
+COMPUTING_PACKAGES := $(addprefix ./internal/,bench/policy/... bench/experiment encoder/ffmpeg media/... store/metadata/consensus/simulation)
+COMPUTE_CORES = $$(scripts/list-cores.sh 2 6)
+TEST_PACKAGES = $(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/$@.json -- -timeout 30m $(TEST_FLAGS)
 
 # Debian installs nginx in /usr/sbin, which only root has in its PATH.
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 
-.PHONY: build encoder install demo demo-build demo-programs precompile test race race-packages race-cluster lint dist
+.PHONY: build encoder install demo demo-build demo-programs precompile test test-computing test-store test-real-time race race-packages race-cluster lint dist
 
 build: $(HLS_MODULE) encoder
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -41,10 +45,23 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
-test: $(HLS_MODULE) $(GOTESTSUM) encoder
-	scripts/install-programs.sh xz unshare ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
-	$(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/packages.json -- -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /e2e)
-	$(GOTESTSUM) --format testname --jsonfile $(RESULTS_DIRECTORY)/e2e.json -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/...
+test: $(WEB_LIBRARIES) $(GOTESTSUM) encoder
+	scripts/install-programs.sh xz unshare taskset ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
+	go test -run NONE ./... >/dev/null
+	status=0; \
+	$(MAKE) --no-print-directory --keep-going --jobs 3 --output-sync test-computing test-store test-real-time || status=$$?; \
+	$(GOTESTSUM) --format testname --jsonfile $(RESULTS_DIRECTORY)/e2e.json -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/... && exit $$status
+
+# The package tests run in three groups, each on its own cores. Packages that can measure real time run one at a time.
+test-computing:
+	taskset --cpu-list $(COMPUTE_CORES) $(TEST_PACKAGES) $(COMPUTING_PACKAGES)
+
+test-store:
+	PLAYHEAD_COMPUTE_CORES=$(COMPUTE_CORES) taskset --cpu-list $$(scripts/list-cores.sh 0 1) $(TEST_PACKAGES) -parallel 32 ./internal/store
+
+test-real-time:
+	taskset --cpu-list $$(scripts/list-cores.sh 1 2) $(TEST_PACKAGES) -p 1 \
+		$(filter-out $(shell go list ./e2e/... ./internal/store $(COMPUTING_PACKAGES)),$(shell go list ./...))
 
 race: race-packages race-cluster
 

@@ -139,6 +139,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [title-reviews](title-reviews.md) | Which stored titles survive an upgrade |
 | [title-search](title-search.md) | Browsing and searching 3 million names |
 | [transfer-window](transfer-window.md) | A gateway whose inbound link is full, and the limit that outlasted a stall |
+| [trustworthy-ci](trustworthy-ci.md) | Why CI failed by chance, its report, and the cores of the tests |
 | [unchanged-frames](unchanged-frames.md) | Repeating still pictures, and what limits the speed of a job |
 | [upgrades](upgrades.md) | Upgrades without reviews |
 | [viewer-experience](viewer-experience.md) | Stage times, players' reports and a truthful status |

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/mem"
 
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/rpc"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/wait"
@@ -26,9 +27,14 @@ import (
 const (
 	subprocessVariable   = "PLAYHEAD_VIRTUAL_TIME_TEST"
 	virtualTimeCoreCount = 3
+	// computeCoresVariable can list the cores of the subprocesses, as for taskset.
+	computeCoresVariable = "PLAYHEAD_COMPUTE_CORES"
 	// deliveryInterval is the one-way delay. Arrival times are multiples of it, so that the virtual clock takes few steps.
 	deliveryInterval = 5 * time.Millisecond
 )
+
+// subprocessPermits lets the subprocesses, which take up to 4.5 GiB each and their files in memory, use half of the memory.
+var subprocessPermits = make(chan struct{}, max(memory.ReadCapacity()/2/(6<<30), 1))
 
 // expectedFailurePattern matches the message of knownbug.Report.
 var expectedFailurePattern = regexp.MustCompile(`expected failure: .*`)
@@ -43,9 +49,15 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 		return
 	}
 	t.Parallel()
+	subprocessPermits <- struct{}{}
+	t.Cleanup(func() { <-subprocessPermits })
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	// Tests in real time get the cores first.
-	command := exec.CommandContext(t.Context(), "nice", os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
+	// Tests in real time get the cores first, or have their own.
+	arguments := []string{os.Args[0], "-test.v", "-test.timeout=15m", "-test.run=" + pattern}
+	if cores := os.Getenv(computeCoresVariable); cores != "" {
+		arguments = append([]string{"taskset", "--cpu-list", cores}, arguments...)
+	}
+	command := exec.CommandContext(t.Context(), "nice", arguments...)
 	command.Args = append(command.Args, fmt.Sprint("-scale-divisor=", *scaleDivisor))
 	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
 	command.Env = append(command.Env, "TMPDIR="+chooseDataDirectory(t))

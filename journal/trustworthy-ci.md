@@ -1,0 +1,24 @@
+# Making CI trustworthy
+
+Two submissions in a row were refused: one for two failed tests, and one for a test binary that died.
+
+| Failure | Cause | Change |
+|---|---|---|
+| The test binary of `internal/store` | [A crash of the product](bugs/replaced-process-crashes-successor.md), under stalled disks | A fence in the consensus |
+| `TestSaturatedLinksDelayAnElectionByUnderASecond` | [Discarded pre-votes, and two candidates that yielded to each other](store-test-margins.md#elections), by traces of runs that passed. The failure itself was never reproduced | Those fixes came with the [recovered work](recovered-work.md) |
+| `TestLateLinesAreRateLimitedAndCountTheOmittedOnes` | [A race in the product](package-test-races.md#causes) | It left with its feature |
+| The bounds of simulated late waits, suspected | [The simulator is deterministic](package-test-races.md#methods). A change of the scheduler can move a count across its bound, but a second run cannot | None |
+
+## The report
+
+The panic was in the middle of 30 tests that "failed" with it, and a reader of the truncated report missed it. `.ci/run` now ends with the failed tests and each dead binary's panic or signal.
+`make test` also runs the end-to-end tests after a failure of the packages, so that one run shows every failure.
+
+## Cores
+
+All package tests ran at once, so tests with limits in real time competed with simulations and encodes.
+
+| Option | Result |
+|---|---|
+| One stage for each kind, in turn | Not built. The store's tests in real time mostly wait, for about 140 s, which would add to the total |
+| **Three groups at once, on disjoint cores (chosen)** | The store, the other packages one at a time, and the computing ones. They still share the disk |
