@@ -90,8 +90,10 @@ type Config struct {
 	ScrubInterval time.Duration
 	// UploadTimeout is reclaim.Config.UploadTimeout.
 	UploadTimeout time.Duration
-	// ownsProcess lets the node pace the garbage collector, and abandon a stalled disk at its shutdown.
+	// ownsProcess lets the node pace the garbage collector.
 	ownsProcess bool
+	// closeTimeout is consensus.Config.CloseTimeout.
+	closeTimeout time.Duration
 }
 
 // DefaultConfig holds the defaults of the fields that have one.
@@ -170,7 +172,7 @@ func Run(ctx context.Context, environment *node.Node, config Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	config.ownsProcess = true
+	config.ownsProcess, config.closeTimeout = true, processCloseTimeout
 	return Serve(ctx, environment, config, listener)
 }
 
@@ -184,16 +186,12 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	}
 	s.retiredTitles = otter.Must(&otter.Options[segment.TitleVersion, struct{}]{MaximumSize: maxCachedRetiredTitles})
 	s.exchange = transport.NewServer(s)
-	var closeTimeout time.Duration
-	if config.ownsProcess {
-		closeTimeout = processCloseTimeout
-	}
 	// The index is opened first, because its lock keeps a second process out of the data directory.
 	s.consensus, err = consensus.Open(consensus.Config{
 		ID: config.ID, Peers: config.Peers, Directory: filepath.Join(config.DataDirectory, consensusDirectoryName),
 		CacheBytes: int64(config.IndexCacheBytes), Transport: environment.Transport, IsRestored: config.IsRestored,
 		Logger: s.logger, Metrics: environment.Metrics, OnChanges: s.observeChanges, OnReceive: s.exchange.RecordConsensusBytes,
-		CloseTimeout: closeTimeout,
+		CloseTimeout: config.closeTimeout,
 	})
 	if err != nil {
 		return err
