@@ -23,6 +23,15 @@ type Reprober interface {
 	InspectOutdatedVersion(ctx context.Context, job Job, storedKeys []segment.Key, probe *Probe) error
 }
 
+// SidecarReplacer is an Encoder that makes subtitle tracks of sidecars.
+type SidecarReplacer interface {
+	// ReplaceSidecars returns the probe of job.Manifest, which has pageCount index pages, with the sidecars of job.File
+	// instead of its own. It uses only File, Manifest and LoadIndexPage.
+	ReplaceSidecars(ctx context.Context, job Job, pageCount int) (Probe, error)
+	// CountEmbeddedSubtitles returns the number of subtitle tracks that precede those of sidecars.
+	CountEmbeddedSubtitles(manifest *segment.Manifest) (int, error)
+}
+
 // Rebuilder is an Encoder with copied tracks.
 type Rebuilder interface {
 	// RebuildSegment is Encoder.Remux for a segment whose digest any release has stored under job.Manifest. It waits for no

@@ -36,6 +36,8 @@ type Manifest struct {
 	PageBundles []uint32 `json:"page_bundles,omitempty" output:"-"`
 	// NeedsIndex means that an earlier release has stored segments under assumptions that only an index pass can check.
 	NeedsIndex bool `json:"needs_index,omitempty" output:"-"`
+	// DeniedSidecarCount is the number of files for which the worker that made a subtitle version had no key or permission.
+	DeniedSidecarCount int `json:"denied_sidecar_count,omitempty" output:"-"`
 	// RevisionLag is ProbeRevision less the revision with which the manifest was stored.
 	RevisionLag int `json:"-" output:"-"`
 	// EncoderData is private to the encoder that probed the title.

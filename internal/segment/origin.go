@@ -38,7 +38,7 @@ func (m *Manifest) GetSidecarRevision() string {
 }
 
 // DeriveSubtitleVersion returns the version that supplies the subtitle tracks of t once
-// its sidecars have changed to sidecarRevision. It is probed and encoded like any other.
+// its sidecars have changed to sidecarRevision. Its manifest is that of t with other sidecar tracks.
 func (t TitleRef) DeriveSubtitleVersion(sidecarRevision, profile string) TitleRef {
 	revision := strings.Join([]string{t.Revision, t.Version.String(), sidecarRevision}, revisionSeparator)
 	return NewTitleRef(t.ID, revision, profile, t.Generation.GetSeries().GetFirstGeneration())

@@ -4,9 +4,12 @@ package source
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"iter"
 
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -59,4 +62,9 @@ type Sidecar struct {
 	Data   []byte
 	// Err is the permanent cause for which the file has no Data.
 	Err error
+}
+
+// IsDenied reports whether Err is due to the keys or permissions of this process, which no revision of the file covers.
+func (s Sidecar) IsDenied() bool {
+	return problem.GetCode(s.Err) == problem.WrongKey || errors.Is(s.Err, fs.ErrPermission)
 }

@@ -38,6 +38,7 @@ func (s *server) updateSubtitles(c *call, title segment.TitleRef, manifest title
 	if subtitles == title {
 		return manifest
 	}
+	s.Titles.RecheckSidecars(subtitles, replacement, s.newUpgrader())
 	return manifest.ReplaceSubtitles(subtitles, replacement)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // FindSubtitleVersion returns the version with the current subtitle tracks of title, which has manifest.
@@ -21,7 +22,7 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 		return title, nil
 	}
 	if hasArchived { // Tracks that were stored before their files were archived still play.
-		restored, err := r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(restoredRevision, r.config.Profile))
+		restored, err := r.findSubtitleGeneration(ctx, title.DeriveSubtitleVersion(restoredRevision, r.config.Profile), manifest)
 		if err == nil {
 			_, err = r.GetManifest(ctx, title.ID, restored.TitleVersion, func() error { return model.ErrNotFound })
 		}
@@ -31,7 +32,27 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 			return title, nil
 		}
 	}
-	return r.findOpenGeneration(ctx, title.DeriveSubtitleVersion(revision, r.config.Profile))
+	return r.findSubtitleGeneration(ctx, title.DeriveSubtitleVersion(revision, r.config.Profile), manifest)
+}
+
+// findSubtitleGeneration is findOpenGeneration for a subtitle version whose parent has manifest. It first supersedes
+// one of another duration, which releases up to 15d1f199 have probed by samples beside an indexed parent.
+func (r *Resolver) findSubtitleGeneration(
+	ctx context.Context, first segment.TitleRef, manifest Manifest,
+) (segment.TitleRef, error) {
+	open, err := r.findOpenGeneration(ctx, first)
+	if err != nil {
+		return open, err
+	}
+	stored, storedErr := r.GetManifest(ctx, open.ID, open.TitleVersion, func() error { return model.ErrNotFound })
+	if storedErr != nil || !manifest.IsIndexed() || stored.IsIndexed() || stored.Duration == manifest.Duration {
+		return open, nil //nolint:nilerr // The caller reads the manifest again.
+	}
+	cause := storeclient.Content{Data: []byte("has another duration")}
+	if _, _, err := r.config.Store.PublishContent(ctx, open.Key(segment.TrackSuperseded, 0), cause); err != nil {
+		return open, err
+	}
+	return r.findOpenGeneration(ctx, r.deriveNextGeneration(open))
 }
 
 // findStoredSubtitleVersion is FindSubtitleVersion without a probe. It returns title if that has no manifest.

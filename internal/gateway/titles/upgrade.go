@@ -58,6 +58,25 @@ func (r *Resolver) WaitForUpgrade(ctx context.Context, title segment.TitleRef, m
 	if title.Revision == "" || r.HasSourceFailed(title.ID) {
 		return nil
 	}
+	attempt := r.demandUpgrade(title, manifest, upgrader)
+	select {
+	case <-attempt.released:
+		return nil
+	case <-ctx.Done():
+		return problem.Errorf(problem.Busy, "title %q of an earlier release awaits a new probe: %w", title.ID, context.Cause(ctx))
+	}
+}
+
+// RecheckSidecars has a worker try the files that the subtitle version with manifest lacks for a key or a permission.
+// That supersedes the version if one is readable. It does not block.
+func (r *Resolver) RecheckSidecars(subtitles segment.TitleRef, manifest Manifest, upgrader Upgrader) {
+	if manifest.DeniedSidecarCount > 0 && !r.HasSourceFailed(subtitles.ID) {
+		r.demandUpgrade(subtitles, manifest, upgrader)
+	}
+}
+
+// demandUpgrade returns the current attempt at the manifest of title at segment.ProbeRevision, and starts one if that is due.
+func (r *Resolver) demandUpgrade(title segment.TitleRef, manifest Manifest, upgrader Upgrader) upgradeAttempt {
 	key := title.Key(segment.TrackManifest, segment.ProbeRevision)
 	attempt, _ := r.upgrades.Compute(key, func(previous upgradeAttempt, _ bool) (upgradeAttempt, otter.ComputeOp) {
 		if !previous.isDue(upgradeRetryInterval) {
@@ -69,12 +88,7 @@ func (r *Resolver) WaitForUpgrade(ctx context.Context, title segment.TitleRef, m
 		}
 		return attempt, otter.WriteOp
 	})
-	select {
-	case <-attempt.released:
-		return nil
-	case <-ctx.Done():
-		return problem.Errorf(problem.Busy, "title %q of an earlier release awaits a new probe: %w", title.ID, context.Cause(ctx))
-	}
+	return attempt
 }
 
 // startUpgradeWait returns upgradeAttempt.released for an attempt that lasts as long as ctx.

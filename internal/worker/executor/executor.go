@@ -233,10 +233,11 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 	if !manifest.HasSegments(task.Track, task.Segments) {
 		return encoder.Job{}, fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
+	manifest, loadPage := e.preferIndexedParent(ctx, task, name, manifest)
 	return encoder.Job{
 		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,
-		NextParts: task.NextParts, LoadIndexPage: e.newPageLoader(task, manifest),
+		NextParts: task.NextParts, LoadIndexPage: loadPage,
 		Scans: e.newScanControl(ctx, task, manifest),
 	}, nil
 }

@@ -78,7 +78,7 @@ func (e *Executor) hasIndexedPredecessor(ctx context.Context, title segment.Titl
 
 // buildSuccessorRecord returns Task.indexRecord for probe. It is nil unless the task's version succeeds an indexed one.
 func (e *Executor) buildSuccessorRecord(ctx context.Context, task Task, probe encoder.Probe) ([]byte, error) {
-	if !probe.Manifest.IsIndexed() {
+	if _, isSubtitleVersion := task.Title.GetSidecarRevision(); isSubtitleVersion || !probe.Manifest.IsIndexed() {
 		return nil, nil
 	} else if isSuccessor, err := e.hasIndexedPredecessor(ctx, task.Title); !isSuccessor {
 		return nil, err

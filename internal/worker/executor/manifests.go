@@ -103,19 +103,30 @@ func (e *Executor) bypassManifest(ctx context.Context, task Task, failure error)
 	title, isSealed := task.Title.TitleVersion, task.file.IsEncrypted()
 	e.invalidateLastIndex(title)
 	key := title.GetManifestKey(e.findLastIndex(ctx, title, isSealed))
-	last, lastErr := e.loadManifestAt(ctx, key, isSealed)
-	earlier, err := e.loadManifestAt(ctx, title.GetManifestKey(0), isSealed)
-	if err == nil {
-		earlier, err = e.preferUpgrade(ctx, title, earlier, isSealed)
-	}
+	last, err := e.loadManifestAt(ctx, key, isSealed)
 	switch {
-	case err != nil || lastErr != nil || last.Index <= earlier.Index || earlier.IsOutdated():
+	case err != nil || key == title.GetManifestKey(0):
 		return false
 	case !last.HasUnreadRanges():
 		return true // A pass has replaced the manifest since the task loaded it.
-	case earlier.HasUnreadRanges() || encoder.CompareFields(earlier, last) != nil:
+	case e.preferIntactManifest(ctx, task, last) == last:
 		return false
 	}
 	e.bypassedManifests.Set(e.newEpochKey(key), time.Now())
 	return true
+}
+
+// preferIntactManifest returns manifest, unless that lacks a chunk and an earlier one with the same tracks does not.
+func (e *Executor) preferIntactManifest(ctx context.Context, task Task, manifest *segment.Manifest) *segment.Manifest {
+	if !manifest.HasUnreadRanges() {
+		return manifest
+	}
+	earlier, err := e.loadManifestAt(ctx, task.Title.GetManifestKey(0), task.file.IsEncrypted())
+	if err == nil {
+		earlier, err = e.preferUpgrade(ctx, task.Title.TitleVersion, earlier, task.file.IsEncrypted())
+	}
+	if err != nil || earlier.IsOutdated() || earlier.HasUnreadRanges() || encoder.CompareFields(earlier, manifest) != nil {
+		return manifest
+	}
+	return earlier
 }

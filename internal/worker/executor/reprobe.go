@@ -82,6 +82,8 @@ func (e *Executor) upgradeSource(ctx context.Context, task Task, name string) (e
 	stored, err := e.loadTaskManifest(ctx, task, name)
 	if err != nil {
 		return encoder.Probe{}, err
+	} else if stored.DeniedSidecarCount > 0 {
+		return encoder.Probe{}, recheckDeniedSidecars(ctx, task, stored)
 	}
 	probe, err := e.probeWithOrigin(ctx, task, name, e.adoptSettings(stored), e.newProbeFunc(ctx, task))
 	if err == nil {

@@ -70,12 +70,10 @@ func (e *Executor) examineSource(
 }
 
 func (e *Executor) probeSource(ctx context.Context, task Task, name string) (encoder.Probe, error) {
-	probe, err := e.probeWithOrigin(ctx, task, name, e.config.Encoder, e.newProbeFunc(ctx, task))
-	expected, isSubtitleVersion := task.Title.GetSidecarRevision()
-	if err == nil && isSubtitleVersion && probe.Manifest.Origin.SidecarRevision != expected {
-		return probe, problem.Errorf(problem.VersionGone, "the subtitle files of %q have changed", name)
+	if parent, isSubtitleVersion := task.Title.FindParentVersion(e.config.Profile); isSubtitleVersion {
+		return e.deriveSubtitleProbe(ctx, task, parent, name)
 	}
-	return probe, err
+	return e.probeWithOrigin(ctx, task, name, e.config.Encoder, e.newProbeFunc(ctx, task))
 }
 
 // probeFunc probes file with prober.
@@ -115,7 +113,13 @@ func (e *Executor) probeWithOrigin(
 	if err != nil {
 		return probe, err
 	}
-	revision, err := getSidecarRevision()
+	revision, _ := getSidecarRevision()
+	sidecars, err := file.waitForSidecars()
+	if _, isSubtitleVersion := task.Title.GetSidecarRevision(); isSubtitleVersion {
+		probe.Manifest.DeniedSidecarCount = countDeniedSidecars(sidecars)
+	} else if countDeniedSidecars(sidecars) > 0 {
+		revision = segment.UnknownSidecarRevision // A subtitle version then supplies the tracks, and can be replaced.
+	}
 	probe.Manifest.Origin = segment.Origin{
 		Revision: task.Title.Revision, Generation: task.Title.Generation, SidecarRevision: revision, ProbedAt: time.Now(),
 	}
