@@ -135,6 +135,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		failpoint.ReadyOffByOne:         {noFaultsArguments, checker.Durability},
 		failpoint.CommitBeforeUpload:    {"--scenario interrupted-move --seed 3", checker.Durability},
 		failpoint.URLIgnoresEpoch:       {restoreArguments, checker.SingleVersion},
+		failpoint.StartTrustsOldDisk:    {rejoinArguments, checker.Durability},
 		failpoint.PurgeKeepsShards:      {purgeArguments, checker.Retirement},
 		failpoint.MergeDeletesPacks:     {mergeArguments, checker.Durability},
 		failpoint.PurgeKeepsValues:      {valuePurgeArguments, checker.Retirement},
