@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 
@@ -35,8 +36,23 @@ func openS3(bucketPath string, streamsUploads bool) (Store, error) {
 		return nil, err
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	transport.DialContext = resetOnClose(transport.DialContext)
 	store := &s3Store{credentials: adapter, transport: transport, bucket: bucket, prefix: prefix, streamsUploads: streamsUploads}
 	return store, store.selectRegion(adapter.endpoint, adapter.endpoint.region)
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// resetOnClose makes a close discard the unsent data. The kernel would otherwise keep retransmitting
+// a cancelled upload for minutes, which could then complete after the deletion of its object.
+func resetOnClose(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+			_ = tcpConnection.SetLinger(0) // It fails only for a closed connection.
+		}
+		return connection, err
+	}
 }
 
 // s3Clients address the bucket in one region.

@@ -25,6 +25,8 @@ const (
 	deletionReportDelay = 5 * time.Second
 	// lostPackInterval is the delay between two deletions of the packs that lost members have begun.
 	lostPackInterval = 5 * time.Second
+	// lateUploadPeriod is the time for which a server may still complete an upload whose request has failed.
+	lateUploadPeriod = 30 * time.Second
 )
 
 // deleteAbortedPacks deletes this node's share of the packs of purged titles and of failed moves.
@@ -52,9 +54,16 @@ func (t *Tier) deleteAbortedPacks(ctx context.Context) (err error) {
 // is declared lost may only be paused, and could complete the upload after the deletion.
 func (t *Tier) shouldAbort(pending index.BeginPack) bool {
 	if _, isMoving := t.movingPacks.Load(pending.PackName); pending.Node == t.ID {
-		return !isMoving
+		_, mayComplete := t.unansweredUploads.Load(pending.PackName)
+		return !isMoving && !mayComplete
 	}
 	return t.index.GetState().RemovedNodes.Contains(pending.Node)
+}
+
+// awaitLateUpload keeps a pack pending, so that its deletion and any purge follow a late completion of its failed upload.
+func (t *Tier) awaitLateUpload(name model.PackName) {
+	t.unansweredUploads.Store(name, nil)
+	time.AfterFunc(lateUploadPeriod, func() { t.unansweredUploads.Delete(name) })
 }
 
 // runLostPackDeletions repeats the deletion of the packs that lost members have begun. Those stay pending

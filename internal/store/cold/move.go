@@ -333,6 +333,8 @@ func (t *Tier) uploadPack(ctx context.Context, pack packUpload, tierID uint64) e
 	}
 	if err == nil {
 		err = t.confirmWithMajority(ctx, pack.FormatPath(), storepb.Code_OK)
+	} else if t.objects.IsRemote() {
+		t.awaitLateUpload(pack.PackName)
 	}
 	recordResult(&t.uploadFailure, err)
 	return cmp.Or(err, t.checkMarker(ctx, tierID))

@@ -99,6 +99,8 @@ type Tier struct {
 	failedReads        failedReads
 	// movingPacks is the set of the model.PackName values whose moves are in progress.
 	movingPacks sync.Map
+	// unansweredUploads is the set of the model.PackName values whose upload has failed within lateUploadPeriod.
+	unansweredUploads sync.Map
 	// keptPacks is the set of the model.PackName values for which model.KeptPackMessage was logged.
 	keptPacks sync.Map
 }
