@@ -88,6 +88,8 @@ const (
 	Refusal_UNDECLARED_COPY Refusal_Cause = 6
 	// The directory belongs to a removed node whose ID has been released since.
 	Refusal_EARLIER_GENERATION Refusal_Cause = 7
+	// The refused node may belong to another history. Only it can tell, by the position in the refusal.
+	Refusal_UNVERIFIED_HISTORY Refusal_Cause = 8
 )
 
 // Enum value maps for Refusal_Cause.
@@ -101,6 +103,7 @@ var (
 		5: "DUPLICATE",
 		6: "UNDECLARED_COPY",
 		7: "EARLIER_GENERATION",
+		8: "UNVERIFIED_HISTORY",
 	}
 	Refusal_Cause_value = map[string]int32{
 		"NONE":               0,
@@ -111,6 +114,7 @@ var (
 		"DUPLICATE":          5,
 		"UNDECLARED_COPY":    6,
 		"EARLIER_GENERATION": 7,
+		"UNVERIFIED_HISTORY": 8,
 	}
 )
 
@@ -257,7 +261,12 @@ type Message struct {
 	// The generation of the sender's ID in which its directory became a member. The largest value if it has not.
 	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
 	// On a leader's Raft messages: the ticks by which the answers of a majority are overdue.
-	OverdueTicks  uint32 `protobuf:"varint,23,opt,name=overdue_ticks,json=overdueTicks,proto3" json:"overdue_ticks,omitempty"`
+	OverdueTicks uint32 `protobuf:"varint,23,opt,name=overdue_ticks,json=overdueTicks,proto3" json:"overdue_ticks,omitempty"`
+	// The fields of the model.EpochPosition of the sender's index.
+	StateIndex uint64   `protobuf:"varint,24,opt,name=state_index,json=stateIndex,proto3" json:"state_index,omitempty"`
+	Epochs     []uint32 `protobuf:"fixed32,25,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// The nonce that the sender's index records for the receiver.
+	ReceiverNonce uint64 `protobuf:"fixed64,26,opt,name=receiver_nonce,json=receiverNonce,proto3" json:"receiver_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +465,27 @@ func (x *Message) GetGeneration() uint64 {
 func (x *Message) GetOverdueTicks() uint32 {
 	if x != nil {
 		return x.OverdueTicks
+	}
+	return 0
+}
+
+func (x *Message) GetStateIndex() uint64 {
+	if x != nil {
+		return x.StateIndex
+	}
+	return 0
+}
+
+func (x *Message) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Message) GetReceiverNonce() uint64 {
+	if x != nil {
+		return x.ReceiverNonce
 	}
 	return 0
 }
@@ -1314,7 +1344,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x1bconsensuspb/consensus.proto\x12\x15playhead.consensus.v1\"\v\n" +
 	"\tStreamEnd\"J\n" +
 	"\fMessageBatch\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\x8d\a\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1e.playhead.consensus.v1.MessageR\bmessages\"\xed\a\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
@@ -1341,7 +1371,11 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x16 \x01(\x04R\n" +
 	"generation\x12#\n" +
-	"\roverdue_ticks\x18\x17 \x01(\rR\foverdueTicksB\x06\n" +
+	"\roverdue_ticks\x18\x17 \x01(\rR\foverdueTicks\x12\x1f\n" +
+	"\vstate_index\x18\x18 \x01(\x04R\n" +
+	"stateIndex\x12\x16\n" +
+	"\x06epochs\x18\x19 \x03(\aR\x06epochs\x12%\n" +
+	"\x0ereceiver_nonce\x18\x1a \x01(\x06R\rreceiverNonceB\x06\n" +
 	"\x04body\"l\n" +
 	"\aRestore\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
@@ -1412,10 +1446,10 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12+\n" +
-	"\x11modification_time\x18\x03 \x01(\x10R\x10modificationTime\"\x83\x02\n" +
+	"\x11modification_time\x18\x03 \x01(\x10R\x10modificationTime\"\x9b\x02\n" +
 	"\aRefusal\x12#\n" +
 	"\rrefused_nonce\x18\x01 \x01(\x06R\frefusedNonce\x12:\n" +
-	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"\x96\x01\n" +
+	"\x05cause\x18\x02 \x01(\x0e2$.playhead.consensus.v1.Refusal.CauseR\x05cause\"\xae\x01\n" +
 	"\x05Cause\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x13\n" +
 	"\x0fFOREIGN_CLUSTER\x10\x01\x12\x14\n" +
@@ -1425,7 +1459,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\bEXPELLED\x10\x04\x12\r\n" +
 	"\tDUPLICATE\x10\x05\x12\x13\n" +
 	"\x0fUNDECLARED_COPY\x10\x06\x12\x16\n" +
-	"\x12EARLIER_GENERATION\x10\a\"H\n" +
+	"\x12EARLIER_GENERATION\x10\a\x12\x16\n" +
+	"\x12UNVERIFIED_HISTORY\x10\b\"H\n" +
 	"\rRemovalNotice\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses2m\n" +

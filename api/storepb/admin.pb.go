@@ -350,11 +350,13 @@ func (x *SetDrainingRequest) GetIsDraining() bool {
 }
 
 type NodeClock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixTimeUs    int64                  `protobuf:"varint,1,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
-	UptimeUs      int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UnixTimeUs int64                  `protobuf:"varint,1,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	UptimeUs   int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// A time at which the latest epoch had begun. Zero if the node has seen no epoch begin.
+	EpochStartUnixUs int64 `protobuf:"varint,3,opt,name=epoch_start_unix_us,json=epochStartUnixUs,proto3" json:"epoch_start_unix_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeClock) Reset() {
@@ -397,6 +399,13 @@ func (x *NodeClock) GetUnixTimeUs() int64 {
 func (x *NodeClock) GetUptimeUs() int64 {
 	if x != nil {
 		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *NodeClock) GetEpochStartUnixUs() int64 {
+	if x != nil {
+		return x.EpochStartUnixUs
 	}
 	return 0
 }
@@ -802,11 +811,12 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x12SetDrainingRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
-	"isDraining\"J\n" +
+	"isDraining\"y\n" +
 	"\tNodeClock\x12 \n" +
 	"\funix_time_us\x18\x01 \x01(\x03R\n" +
 	"unixTimeUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xda\x02\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12-\n" +
+	"\x13epoch_start_unix_us\x18\x03 \x01(\x03R\x10epochStartUnixUs\"\xda\x02\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +

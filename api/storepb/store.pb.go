@@ -1022,7 +1022,9 @@ type NodeState struct {
 	ReachableNodes   uint32 `protobuf:"varint,50,opt,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
 	UnreachableNodes uint32 `protobuf:"varint,51,opt,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The node's --zone.
-	Zone          string `protobuf:"bytes,52,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,52,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The segment.Lineage at applied_index.
+	Epochs        []uint32 `protobuf:"fixed32,53,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1288,13 @@ func (x *NodeState) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeState) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 type ColdTierState struct {
@@ -1681,8 +1690,10 @@ type WatchRequest struct {
 	// Set in the first request: the latest position that the client has received on any stream.
 	LastPosition *Position `protobuf:"bytes,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// The series at last_position, and every epoch that the client has known until then.
-	Series        uint32   `protobuf:"fixed32,4,opt,name=series,proto3" json:"series,omitempty"`
-	Epochs        []uint32 `protobuf:"fixed32,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Series uint32   `protobuf:"fixed32,4,opt,name=series,proto3" json:"series,omitempty"`
+	Epochs []uint32 `protobuf:"fixed32,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// The client's current epoch.
+	Epoch         uint32 `protobuf:"fixed32,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1761,13 @@ func (x *WatchRequest) GetEpochs() []uint32 {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *WatchRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // WatchResponse is sent at least every 100 ms. Its fields apply in order.
@@ -1974,7 +1992,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xeb\t\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x83\n" +
+	"\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.playhead.store.v1.MemberR\amembers\x12\x1b\n" +
@@ -2019,7 +2038,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x11has_stalled_reads\x18* \x01(\bR\x0fhasStalledReads\x12'\n" +
 	"\x0freachable_nodes\x182 \x01(\rR\x0ereachableNodes\x12+\n" +
 	"\x11unreachable_nodes\x183 \x01(\rR\x10unreachableNodes\x12\x12\n" +
-	"\x04zone\x184 \x01(\tR\x04zone\"\xd9\x01\n" +
+	"\x04zone\x184 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06epochs\x185 \x03(\aR\x06epochs\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +
@@ -2053,13 +2073,14 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"H\n" +
 	"\bPosition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x17\n" +
-	"\aspan_id\x18\x02 \x01(\x06R\x06spanId\"\xf8\x01\n" +
+	"\aspan_id\x18\x02 \x01(\x06R\x06spanId\"\x8e\x02\n" +
 	"\fWatchRequest\x12E\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1f.playhead.store.v1.SubscriptionR\rsubscriptions\x12/\n" +
 	"\x13unsubscribed_titles\x18\x02 \x03(\fR\x12unsubscribedTitles\x12@\n" +
 	"\rlast_position\x18\x03 \x01(\v2\x1b.playhead.store.v1.PositionR\flastPosition\x12\x16\n" +
 	"\x06series\x18\x04 \x01(\aR\x06series\x12\x16\n" +
-	"\x06epochs\x18\x05 \x03(\aR\x06epochs\"\xb0\x02\n" +
+	"\x06epochs\x18\x05 \x03(\aR\x06epochs\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\aR\x05epoch\"\xb0\x02\n" +
 	"\rWatchResponse\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .playhead.store.v1.TitleSnapshotR\tsnapshots\x12#\n" +
 	"\rready_entries\x18\x02 \x03(\fR\freadyEntries\x12%\n" +

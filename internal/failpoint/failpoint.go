@@ -92,6 +92,14 @@ const (
 	ReplacedProcessCounts      Name = "replaced-process-counts"
 )
 
+// Bugs in the handling of undone histories and stalled peers, which that simulation must report too.
+const (
+	MessageWithoutEpochs        Name = "message-without-epochs"
+	StartedNodeTrustsAnySender  Name = "started-node-trusts-any-sender"
+	StartingNodeTrustsAnySender Name = "starting-node-trusts-any-sender"
+	VoterIgnoresRefusals        Name = "voter-ignores-refusals"
+)
+
 // Further bugs that the tests of the index and of the store must report.
 const (
 	FreeWithoutAbort            Name = "free-without-abort"

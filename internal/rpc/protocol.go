@@ -22,7 +22,7 @@ import (
 
 // Protocol must be equal at both ends of a connection. It rises with each release that changes a message or its meaning.
 // Releases up to c36299b send no number, and count as protocol 0.
-const Protocol = 1
+const Protocol = 2
 
 // After TLS and before HTTP/2, the client and then the server send a preamble: preambleMagic and a big-endian uint32.
 const (

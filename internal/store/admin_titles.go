@@ -33,6 +33,7 @@ func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*st
 	// The barrier of requireQuorum has applied every removal, and its duration does not count.
 	uptime := s.watchPeriod.updateLength(s.index.GetState().RemovedNodes) - time.Since(time.UnixMicro(clock.UnixTimeUs))
 	clock.UptimeUs = max(uptime.Microseconds(), 0)
+	clock.EpochStartUnixUs = s.epochStart.observeEpoch(s.index.GetState().Epochs.GetLatest())
 	return clock, markUnavailable(s.hub.RecordAllTitles(ctx))
 }
 

@@ -53,6 +53,7 @@ const (
 	suspectFilesName       = "suspect-files.v1"
 	auditRecordName        = "audit-record.v1"
 	damagedPacksName       = "damaged-packs.v1"
+	epochStartName         = "epoch-start.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	maxCachedRetiredTitles = 100_000
 	maxZoneBytes           = 64
@@ -146,6 +147,7 @@ type server struct {
 	// hasUnreadableMetadata is set by runMetadataScrubs.
 	hasUnreadableMetadata atomic.Bool
 	watchPeriod           watchPeriod
+	epochStart            *epochStart
 	processID             uint64
 	// retiredTitles holds recently purged versions, which spares small writes an index lookup.
 	retiredTitles *otter.Cache[segment.TitleVersion, struct{}]
@@ -197,10 +199,11 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		return err
 	}
 	defer func() { err = errors.Join(err, s.consensus.Close()) }()
-	if err := database.SyncAncestors(config.DataDirectory); err != nil {
+	s.index = s.consensus.GetIndex()
+	s.epochStart, err = openEpochStart(filepath.Join(config.DataDirectory, epochStartName), s.index.GetState().Epochs.GetLatest())
+	if err := errors.Join(err, database.SyncAncestors(config.DataDirectory)); err != nil {
 		return err
 	}
-	s.index = s.consensus.GetIndex()
 	s.hub, err = watch.NewHub(watch.Config{
 		Index: s.index, Propose: s.proposeIfWritable, ReportRollback: s.consensus.ReportRollback, Logger: s.logger,
 		BacklogPath: filepath.Join(config.DataDirectory, watchBacklogName), MaxLag: config.ColdAge,
@@ -279,7 +282,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
 		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.reclaimer.Run, s.repairer.Run, s.coldTier.Run,
-		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures,
+		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures, s.runEpochChecks,
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })

@@ -110,6 +110,7 @@ func (c *Client) ListDirectoryTitles(ctx context.Context, prefixes []string) (ti
 // computeWatchCutoff makes every node commit its watch times, and returns the time before which a committed
 // one proves that the title was unwatched for minAge. A node that cannot commit, or that restarted or was removed
 // within minAge, may have held times that were up to model.MaxWatchTimeLag later. The slowest clock counts.
+// After a restore within minAge, no time proves it.
 func (c *Client) computeWatchCutoff(ctx context.Context, minAge time.Duration) (time.Time, error) {
 	var cutoff time.Time
 	var err error
@@ -129,17 +130,22 @@ func (c *Client) recordWatchTimes(ctx context.Context, minAge time.Duration) (ti
 	members := c.pool.GetMembers()
 	var mutex sync.Mutex
 	minTimeUs, minUptimeUs := int64(math.MaxInt64), int64(math.MaxInt64)
+	var epochAgeUs int64 // A node that was absent or replaced has seen the epoch begin late.
 	unreachable, err := c.callNodes(ctx, members, func(ctx context.Context, admin storepb.AdminServiceClient) error {
 		clock, err := admin.RecordWatchedTitles(ctx, &storepb.Empty{})
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
 			minTimeUs, minUptimeUs = min(minTimeUs, clock.UnixTimeUs), min(minUptimeUs, clock.UptimeUs)
+			epochAgeUs = max(epochAgeUs, clock.UnixTimeUs-clock.EpochStartUnixUs)
 		}
 		return err
 	})
 	if err == nil && unreachable.Len() > transport.GetFaultTolerance(members) {
 		err = fmt.Errorf("store nodes %v did not record their watched titles", unreachable.ListIDs())
+	}
+	if epochAgeUs < minAge.Microseconds() {
+		return time.Time{}, err
 	}
 	if unreachable != 0 || minUptimeUs < minAge.Microseconds() {
 		minTimeUs -= model.MaxWatchTimeLag.Microseconds()

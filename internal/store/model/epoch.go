@@ -18,6 +18,24 @@ type EpochState struct {
 	IsDeclared bool
 }
 
+// EpochPosition is an applied index with the epochs that have begun by then.
+type EpochPosition struct {
+	AppliedIndex uint64
+	Lineage      segment.Lineage
+}
+
+// GetEpochPosition returns the position of the state.
+func (s *State) GetEpochPosition() EpochPosition {
+	return EpochPosition{AppliedIndex: s.AppliedIndex, Lineage: s.Epochs.Lineage}
+}
+
+// HasDivergedFrom reports whether one position lacks the latest epoch of the other although it is not behind.
+// Unlike History.HasDivergedFrom, it gives the same result on both sides.
+func (p EpochPosition) HasDivergedFrom(other EpochPosition) bool {
+	return (p.AppliedIndex >= other.AppliedIndex && !p.Lineage.Contains(other.Lineage.GetLatest())) ||
+		(other.AppliedIndex >= p.AppliedIndex && !other.Lineage.Contains(p.Lineage.GetLatest()))
+}
+
 // LabelEntry returns entry, which must have been read before the state, with its Epochs.
 func (s EpochState) LabelEntry(entry Entry) Entry {
 	entry.Epochs = segment.EpochRange{Last: s.GetLatest()}

@@ -152,9 +152,10 @@ func (w *Watcher) takeRequest() *storepb.WatchRequest {
 }
 
 func (w *Watcher) deliverResponse(response *storepb.WatchResponse) error {
-	// A node that is behind position may not know the latest series or epoch.
-	isBehind := response.Position.GetAppliedIndex() < w.position.AppliedIndex && !response.IsRolledBack
 	series, lineage := segment.Series(response.Series), storepb.DecodeLineage(response.Epochs)
+	// A node that is behind position, or that has missed a restore, may not know the latest series or epoch.
+	isBehind := !response.IsRolledBack &&
+		(response.Position.GetAppliedIndex() < w.position.AppliedIndex || !lineage.Contains(w.epoch))
 	hasNewEpoch := !isBehind && lineage.GetLatest() != w.epoch
 	if hasNewEpoch || !isBehind && series != w.series {
 		w.series, w.epoch = series, lineage.GetLatest()

@@ -2,6 +2,7 @@ package storeclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -82,6 +83,7 @@ func (w *Watcher) followNode(ctx context.Context, member transport.Member) error
 		if err == nil {
 			err = stream.Send(&storepb.WatchRequest{
 				LastPosition: w.position, Series: uint32(w.series), Epochs: storepb.EncodeLineage(w.knownEpochs),
+				Epoch: uint32(w.epoch),
 			})
 		}
 		if err != nil {
@@ -161,7 +163,7 @@ func (w *Watcher) sendRequests(ctx context.Context, stream storepb.StoreService_
 // for it, because a false move to another node would add a snapshot of every title to that queue.
 func (c *Client) SetOwnDelay(delay time.Duration) { c.ownDelay.Store(int64(min(delay, time.Second))) }
 
-// monitorNode returns an error once member lags or its stream is silent.
+// monitorNode returns an error once member lags, its stream is silent, or the pool no longer uses it.
 func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idleCheckCount *atomic.Int32) error {
 	var highestIndexes [lagCheckCount]uint64
 	for check := 0; ; check++ {
@@ -170,6 +172,9 @@ func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idle
 		}
 		if idleCheckCount.Add(1) > silentCheckCount {
 			return fmt.Errorf("no response for %v", silentCheckCount*lagCheckInterval)
+		}
+		if current, _ := w.client.pool.FindMember(member.ID); current.Connection != member.Connection {
+			return errors.New("the node is no longer a member, or has missed a restore")
 		}
 		highestIndex := &highestIndexes[check%lagCheckCount]
 		if appliedIndex := member.GetState().GetAppliedIndex(); appliedIndex < *highestIndex {

@@ -20,11 +20,11 @@ var errRemovedNode = errors.New("the node was removed from the store; pass the a
 func isSameDeployment(left, right *storepb.NodeState) bool {
 	balance := 0
 	for _, member := range left.GetMembers() {
-		index := slices.IndexFunc(right.GetMembers(), func(other *storepb.Member) bool { return other.Id == member.Id })
-		if index < 0 || member.Incarnation == 0 || right.Members[index].Incarnation == 0 {
+		other := findMember(right, member.Id)
+		if member.Incarnation == 0 || other.GetIncarnation() == 0 {
 			continue // An empty node knows only its --peers.
 		}
-		switch other := right.Members[index]; {
+		switch {
 		case member.Address != other.Address:
 			balance--
 		case member.Id == left.Id && left.Incarnation == other.Incarnation:
@@ -87,7 +87,7 @@ func (p *Pool) isMemberAddress(connection *Connection) bool {
 	return slices.ContainsFunc(p.GetMembers(), func(member Member) bool { return member.Address == connection.Address })
 }
 
-// collectStatesLocked returns the state of each connection to the deployment that the pool uses.
+// collectStatesLocked returns the state of each connection to the deployment and the history that the pool uses.
 func (p *Pool) collectStatesLocked() map[*Connection]*storepb.NodeState {
 	states := map[*Connection]*storepb.NodeState{}
 	for _, connection := range p.connections {
@@ -104,6 +104,7 @@ func (p *Pool) collectStatesLocked() map[*Connection]*storepb.NodeState {
 	maps.DeleteFunc(states, func(_ *Connection, state *storepb.NodeState) bool {
 		return selected == nil || !isSameDeployment(state, selected)
 	})
+	removeUndoneStates(states)
 	return states
 }
 

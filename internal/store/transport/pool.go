@@ -232,7 +232,8 @@ func (p *Pool) UpdateMembers() {
 		}
 		used = append(used, connection)
 		state := connection.GetState()
-		isOtherDeployment := state != nil && states[connection] == nil && !isSameDeployment(state, newest)
+		isOtherDeployment := state != nil && states[connection] == nil &&
+			(!isSameDeployment(state, newest) || haveDiverged(state, newest))
 		if last := cmp.Or(state, connection.GetLastState()); isOtherDeployment || (last != nil && last.Id != member.Id) {
 			connection = &Connection{Address: connection.Address, calls: map[uint64]*Call{}} // The member is unreachable.
 		}

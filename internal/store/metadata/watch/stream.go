@@ -92,20 +92,24 @@ func (s *stream) receiveRequests(ctx context.Context, requests chan<- *storepb.W
 	}
 }
 
-// checkHistory finds out whether the store's history includes the position of request. Only a read
-// barrier tells a node that lags behind it from one that was restored to an earlier state.
+// checkHistory finds out whether the store's history includes the position and the epoch of request. Only a read
+// barrier tells a node that was restored to an earlier state from one that lags, or that has itself missed a restore.
 func (s *stream) checkHistory(ctx context.Context, request *storepb.WatchRequest) {
 	config := s.hub.config
 	position := model.Position{AppliedIndex: request.LastPosition.AppliedIndex, SpanID: request.LastPosition.SpanId}
+	includesRequest := func(state *model.State) bool {
+		return state.AppliedIndex >= position.AppliedIndex && !state.GetHistory().HasDivergedFrom(position) &&
+			state.Epochs.Contains(segment.Epoch(request.Epoch))
+	}
 	err := wait.NewBackoff(heartbeatInterval/10, heartbeatInterval).Retry(ctx, func() bool {
-		if config.Index.GetState().AppliedIndex >= position.AppliedIndex {
+		if includesRequest(config.Index.GetState()) {
 			return true
 		}
 		_, err := config.Propose(ctx)
 		return err == nil
 	})
 	state := config.Index.GetState()
-	isRolledBack := state.AppliedIndex < position.AppliedIndex || state.GetHistory().HasDivergedFrom(position)
+	isRolledBack := !includesRequest(state)
 	// A new epoch or series shows that the store knows of the rollback.
 	if epoch := state.Epochs.GetLatest(); err == nil && isRolledBack && !state.Series.HasEnded(segment.Series(request.Series)) &&
 		storepb.DecodeLineage(request.Epochs).Contains(epoch) {

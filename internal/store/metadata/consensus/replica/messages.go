@@ -35,11 +35,18 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 		if cause == consensuspb.Refusal_DIVERGED_HISTORY {
 			r.recordForeignNode(message)
 		}
+		if cause == consensuspb.Refusal_UNVERIFIED_HISTORY {
+			r.pollAgainIfLeaderless()
+		}
 		r.sendRefusal(message, cause)
 		return false
 	}
 	if r.rejectFencedMessage(message) {
 		return false
+	}
+	if r.voter != nil {
+		r.voter.divergedNodes &^= model.NewNodeSet(from)
+		r.unpolledNodes &^= model.NewNodeSet(from)
 	}
 	r.peers[from].lastMessageTick = r.tick
 	r.recordSenderAddress(message)
@@ -76,7 +83,7 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 	switch {
 	case r.isForeign(message.GetClusterId()):
 		return consensuspb.Refusal_FOREIGN_CLUSTER
-	case r.getHistory().HasDivergedFrom(getPosition(message)):
+	case r.hasDivergedFrom(message):
 		return consensuspb.Refusal_DIVERGED_HISTORY
 	case r.isEarlierGeneration(from, message.GetGeneration()):
 		return consensuspb.Refusal_EARLIER_GENERATION
@@ -87,6 +94,8 @@ func (r *Replica) findRefusalCause(message *consensuspb.Message) consensuspb.Ref
 		return consensuspb.Refusal_EXPELLED
 	case r.isDuplicate(message):
 		return consensuspb.Refusal_DUPLICATE
+	case r.isUnverified(message):
+		return consensuspb.Refusal_UNVERIFIED_HISTORY
 	default:
 		return consensuspb.Refusal_NONE
 	}
@@ -97,8 +106,11 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 	case refusal.GetRefusedNonce() != r.nonce:
 	case refusal.GetCause() == consensuspb.Refusal_UNDECLARED_COPY:
 		r.err = r.Storage.MarkAbandoned()
-	case r.getHistory().HasDivergedFrom(getPosition(message)): // The sender's record of this node is from another history.
+	case r.hasDivergedFrom(message): // The sender's record of this node is from another history.
 		r.recordForeignNode(message)
+	case refusal.GetCause() == consensuspb.Refusal_UNVERIFIED_HISTORY:
+	case r.incarnation == 0 && r.isUnverified(message):
+		r.pollAgainIfLeaderless()
 	case refusal.GetCause() == consensuspb.Refusal_EARLIER_GENERATION:
 		if message.GetIncarnation() > 0 { // Otherwise the sender may have missed a restore.
 			r.err = ErrEarlierGeneration
@@ -117,7 +129,10 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 // recordForeignNode ends the replica once a majority belongs to another cluster or history.
 func (r *Replica) recordForeignNode(message *consensuspb.Message) {
 	c, from := r.recovery, getSender(message)
-	if r.handleDivergedNode(message); c == nil || r.err != nil {
+	if r.handleDivergedNode(message); r.err != nil {
+		return
+	} else if c == nil {
+		r.voter.recordDivergedMember(message)
 		return
 	}
 	c.foreignNodes, c.replies[from] = c.foreignNodes|model.NewNodeSet(from), nil
@@ -132,8 +147,7 @@ func (r *Replica) recordForeignNode(message *consensuspb.Message) {
 		r.err = fmt.Errorf("%w: it has cluster ID %016x, but store node %d has %016x; start with this node's own "+
 			"directory or an empty one", ErrForeignDisk, r.clusterID, from, message.GetClusterId())
 	default:
-		r.err = fmt.Errorf("%w: it holds commits that store nodes %v abandoned in a restore; start with an empty directory",
-			ErrForeignDisk, c.foreignNodes.ListIDs())
+		r.err = newAbandonedHistoryError(c.foreignNodes)
 	}
 }
 
@@ -164,8 +178,7 @@ func (r *Replica) sendToAddress(to model.NodeID, address string, message *consen
 	message.From, message.To, message.Address = uint32(r.ID), uint32(to), r.Peers[r.ID]
 	message.ClusterId, message.Nonce, message.Incarnation = r.clusterID, r.nonce, r.incarnation
 	message.Generation = r.getGeneration()
-	position := r.getHistory().GetPosition()
-	message.AppliedIndex, message.SpanId = position.AppliedIndex, position.SpanID
+	r.addHistoryFields(message)
 	message.SyncedCommit, message.StableIndex = r.Storage.Log.GetMetadata().Commit, r.stability.index
 	r.addEpochFields(message)
 	r.Environment.Send(address, message)

@@ -167,6 +167,7 @@ func (c *recovery) finish(method string) {
 	c.Logger.Info("store recovery is complete", "method", method, "applied_index", c.state.AppliedIndex)
 	if method == pollMethod {
 		c.detectRestore()
+		c.unpolledNodes = ^c.getRepliers()
 	}
 	c.adoptHighestTerm()
 	c.adoptConfirmedAddresses()

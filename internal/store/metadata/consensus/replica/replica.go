@@ -108,6 +108,8 @@ type Replica struct {
 	initialCommit uint64
 	// divergenceTick is the time of the latest message from a removed node with another history.
 	divergenceTick int
+	// unpolledNodes did not answer the poll that ended the recovery, and have not been verified since.
+	unpolledNodes model.NodeSet
 
 	// Exactly one of recovery and voter is set.
 	recovery *recovery

@@ -90,7 +90,9 @@ func (r *Replica) GetStatus() Status {
 			}
 		}
 		status.WaitingFor, status.Reason = missing.ListIDs(), "electing a leader"
-		if missing != 0 {
+		if diverged := missing & r.voter.divergedNodes; diverged != 0 {
+			status.Blocker, status.Reason = MissingNodes, explainForeignNodes(diverged)
+		} else if missing != 0 {
 			status.Reason += "; " + r.explainMissingNodes(missing)
 		}
 	} else if status.NeedsEpoch {
@@ -120,8 +122,7 @@ func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 	case c.state.RemovedNodes.Contains(c.ID) && !metadata.IsBlank:
 		return NoBlocker, "removed from the store; stop this process"
 	case foreign != 0:
-		return MissingNodes, fmt.Sprintf("store nodes %v have the data directory of another cluster, or of another history "+
-			"after a restore; start the nodes of the unwanted one with empty directories", foreign.ListIDs())
+		return MissingNodes, explainForeignNodes(foreign)
 	case c.getAwaitedRemovedNodes() != 0:
 		return MissingNodes, fmt.Sprintf("waiting for the removed store nodes %v, which a restore may have made the store again; "+
 			"if they are gone, delete them from --peers and restart this node", c.getAwaitedRemovedNodes().ListIDs())

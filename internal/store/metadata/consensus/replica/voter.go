@@ -24,8 +24,11 @@ const (
 // voter is the state of a replica that takes part in Raft.
 type voter struct {
 	*Replica
-	raft     *raft.RawNode
-	election electionTimer
+	raft      *raft.RawNode
+	election  electionTimer
+	startTick int
+	// divergedNodes have committed their start in another history.
+	divergedNodes model.NodeSet
 	// acknowledged is the latest position that this node has acknowledged since the leader's last heartbeat.
 	acknowledged raftlog.Position
 	// barrierTicks holds, by node, the tick before which no further barrier is proposed.
@@ -55,7 +58,7 @@ func (r *Replica) startVoter() {
 		r.err = err
 		return
 	}
-	r.recovery, r.voter, r.canRead = nil, &voter{Replica: r, raft: rawNode}, true
+	r.recovery, r.voter, r.canRead = nil, &voter{Replica: r, raft: rawNode, startTick: r.tick}, true
 	r.voter.suspectLeader()
 }
 
