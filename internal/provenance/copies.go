@@ -90,7 +90,7 @@ func (g *Guard) compareWithOtherCopies(
 		err = comparison.announceReads(ctx, provenance)
 	}
 	if errors.Is(err, errMismatch) {
-		err = g.rejectCopy(ctx, title, key.stamp)
+		err = g.rejectCopy(ctx, title, key.stamp, &key.epoch)
 	}
 	return true, err
 }

@@ -136,3 +136,15 @@ func TestStalledListingDelaysNoPublishOfATaskThatHasCompared(t *testing.T) {
 	close(isUnblocked)
 	require.ErrorIs(t, waitForResult(), storeclient.ErrUnavailable)
 }
+
+func TestDifferenceFromSegmentsThatARestoreUndoesSupersedesNothing(t *testing.T) {
+	worker, _ := newMachines(t)
+	require.NoError(t, worker.encodeSegment(0, 1))
+	worker.writeFile(blockBytes + editOffset)
+	worker.guard.config.Store = hookedStore{fakeStore: worker.store, beforePublish: sync.OnceFunc(func() {
+		clear(worker.store.contents)
+		worker.store.epoch.Add(1)
+	})}
+	require.NoError(t, worker.guard.CheckTitle(t.Context(), worker.getTitle(0)))
+	require.Empty(t, worker.store.contents)
+}

@@ -177,7 +177,7 @@ func (f *File) ConfirmPublish(ctx context.Context, provenance []byte) error {
 	if isMatch, err := hasher.matchesProvenance(ctx, provenance); err != nil || isMatch {
 		return err
 	}
-	return f.guard.rejectCopy(ctx, f.title, current.GetStamp())
+	return f.guard.rejectCopy(ctx, f.title, current.GetStamp(), nil) // This evidence is not from the store.
 }
 
 // waitForAcceptance repeats a check that it has shared with a caller of another role.

@@ -130,10 +130,10 @@ func (g *Guard) CheckTitle(ctx context.Context, title segment.TitleRef) error {
 }
 
 // SupersedeVersion makes gateways move on to the next generation of title. It returns
-// problem.VersionGone on success. cause is stored unsealed.
-func (g *Guard) SupersedeVersion(ctx context.Context, title segment.TitleRef, cause []byte) error {
+// problem.VersionGone on success. cause is stored unsealed. epoch is the storeclient.Content.Epoch of the stored evidence.
+func (g *Guard) SupersedeVersion(ctx context.Context, title segment.TitleRef, cause []byte, epoch *uint64) error {
 	key := title.Key(segment.TrackSuperseded, 0)
-	if _, _, err := g.config.Store.PublishContent(ctx, key, storeclient.Content{Data: cause}); err != nil {
+	if _, _, err := g.config.Store.PublishContent(ctx, key, storeclient.Content{Data: cause, Epoch: epoch}); err != nil {
 		return fmt.Errorf("supersede version %s of title %s: %w", title.Version, title.ID, err)
 	}
 	return problem.Errorf(problem.VersionGone,
@@ -172,17 +172,18 @@ func (g *Guard) startCheck(title segment.TitleRef, file source.StampedFile, role
 	return g.checks.DoChan(fmt.Sprint(key), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 		defer cancel()
-		isMatch, err := g.checkCopy(ctx, title, file, role)
-		for errors.Is(err, storeclient.ErrEpochEnded) {
-			isMatch, err = g.checkCopy(ctx, title, file, min(role, roleEncoder))
+		for ; ; role = min(role, roleEncoder) {
+			epoch := g.config.Store.GetEpoch()
+			isMatch, err := g.checkCopy(ctx, title, file, role)
+			if err == nil && isMatch {
+				g.accepted.Set(key, struct{}{})
+			} else if err == nil {
+				err = g.rejectCopy(ctx, title, key.stamp, &epoch)
+			}
+			if !errors.Is(err, storeclient.ErrEpochEnded) {
+				return nil, err
+			}
 		}
-		if err != nil {
-			return nil, err
-		} else if !isMatch {
-			return nil, g.rejectCopy(ctx, title, key.stamp)
-		}
-		g.accepted.Set(key, struct{}{})
-		return nil, nil
 	})
 }
 
@@ -236,14 +237,14 @@ func (g *Guard) checkCopy(
 
 // rejectCopy supersedes title, whose content differs from the copy with stamp. Each copy
 // does so only once: copies that differ from each other would create generations without end.
-func (g *Guard) rejectCopy(ctx context.Context, title segment.TitleRef, stamp source.Stamp) error {
+func (g *Guard) rejectCopy(ctx context.Context, title segment.TitleRef, stamp source.Stamp, epoch *uint64) error {
 	cause := formatStamp(stamp)
 	if hasSuperseded, err := g.HasSupersessionCause(ctx, title, cause); err != nil {
 		return err
 	} else if hasSuperseded {
 		return newDivergenceError(title)
 	}
-	return g.SupersedeVersion(ctx, title, cause)
+	return g.SupersedeVersion(ctx, title, cause, epoch)
 }
 
 // HasSupersessionCause reports whether an earlier generation of title was superseded with cause, and is not purged.

@@ -52,6 +52,9 @@ func (s *fakeStore) Get(_ context.Context, key segment.Key) (storeclient.Object,
 func (s *fakeStore) PublishContent(_ context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if content.Epoch != nil && *content.Epoch != s.GetEpoch() {
+		return model.Entry{}, false, storeclient.ErrEpochEnded
+	}
 	_, isTaken := s.contents[key]
 	if absentKey := content.AbsentKey; !isTaken && absentKey != nil && s.contents[*absentKey].Data != nil {
 		return model.Entry{}, false, model.ErrConditionFailed

@@ -27,8 +27,9 @@ import (
 type memoryStore struct {
 	objects sync.Map
 	// getErrors are returned by the next calls of Get.
-	getErrors []error
-	epoch     atomic.Uint64
+	getErrors     []error
+	epoch         atomic.Uint64
+	beforePublish func()
 }
 
 func (s *memoryStore) GetEpoch() uint64 { return s.epoch.Load() }
@@ -48,8 +49,14 @@ func (s *memoryStore) Read(_ context.Context, entry model.Entry) (storeclient.Ob
 	return storeclient.Object{}, model.ErrNotFound
 }
 
-func (s *memoryStore) Publish(_ context.Context, key segment.Key, data []byte, _ bool) (model.Entry, bool, error) {
-	_, existed := s.objects.LoadOrStore(key, data)
+func (s *memoryStore) PublishContent(_ context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error) {
+	if s.beforePublish != nil {
+		s.beforePublish()
+	}
+	if content.Epoch != nil && *content.Epoch != s.GetEpoch() {
+		return model.Entry{}, false, storeclient.ErrEpochEnded
+	}
+	_, existed := s.objects.LoadOrStore(key, content.Data)
 	return model.Entry{Key: key}, !existed, nil
 }
 
@@ -187,4 +194,17 @@ func TestSecondLossOfAKeyIsRecordedAgainAfterARestore(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isLost[keyID])
 	}
+}
+
+func TestRecordThatIsPublishedAcrossARestoreLeavesNoGap(t *testing.T) {
+	store := &memoryStore{}
+	require.NoError(t, RecordPurge(t.Context(), store, "undone"))
+	store.beforePublish = sync.OnceFunc(func() {
+		store.objects.Clear()
+		store.epoch.Add(1)
+	})
+	require.NoError(t, RecordPurge(t.Context(), store, "later"))
+	isLost, err := ReadLostKeys(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, map[string]bool{"later": false}, isLost)
 }

@@ -28,7 +28,7 @@ const (
 type Store interface {
 	Get(ctx context.Context, key segment.Key) (storeclient.Object, error)
 	Read(ctx context.Context, entry model.Entry) (storeclient.Object, error)
-	Publish(ctx context.Context, key segment.Key, data []byte, isSealed bool) (model.Entry, bool, error)
+	PublishContent(ctx context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error)
 	GetEpoch() uint64
 }
 
@@ -55,6 +55,8 @@ type recordLog struct {
 	// generation counts the purges of the log.
 	generation segment.Generation
 	records    []record
+	// epoch is the store's from before the read of generation and records. A restore can undo both.
+	epoch uint64
 }
 
 // synchronize calls check for each record that it has not yet seen. If all pass,
@@ -74,6 +76,9 @@ func (l *recordLog) synchronize(ctx context.Context, own record, check func(reco
 }
 
 func (l *recordLog) readAndAppend(ctx context.Context, own record, check func(record) error) error {
+	if epoch := l.store.GetEpoch(); epoch != l.epoch {
+		l.epoch, l.generation, l.records = epoch, 0, nil
+	}
 	title := segment.NewTitleRef(LogTitleID, l.name, logFormat, l.generation)
 	for {
 		key := title.Key(segment.TrackSourceIndex, uint32(len(l.records)))
@@ -113,7 +118,7 @@ func (l *recordLog) publishRecord(ctx context.Context, key segment.Key, own reco
 	if err != nil {
 		return storeclient.Object{}, err
 	}
-	winner, _, err := l.store.Publish(ctx, key, data, false)
+	winner, _, err := l.store.PublishContent(ctx, key, storeclient.Content{Data: data, Epoch: &l.epoch})
 	if err != nil {
 		return storeclient.Object{}, err
 	}

@@ -37,6 +37,8 @@ type memoryStore struct {
 	readCount int
 	isFull    atomic.Bool
 	epoch     atomic.Uint64
+	// beforePublish, if set, precedes each publish.
+	beforePublish func(segment.Key)
 }
 
 func (s *memoryStore) GetEpoch() uint64 { return s.epoch.Load() }
@@ -74,6 +76,9 @@ func (s *memoryStore) Get(ctx context.Context, key segment.Key) (storeclient.Obj
 }
 
 func (s *memoryStore) PublishContent(_ context.Context, key segment.Key, content storeclient.Content) (model.Entry, bool, error) {
+	if s.beforePublish != nil {
+		s.beforePublish(key)
+	}
 	if err := s.injectFault(); err != nil {
 		return model.Entry{}, false, err
 	} else if s.isFull.Load() {
@@ -411,6 +416,42 @@ func TestRunThatOutlastsARestoreLeavesNoGapInItsCheckpoints(t *testing.T) {
 				require.Contains(c, c.store.objects, key.Title.Key(trackCheckpoints, key.Index-1))
 			}
 		}
+	})
+}
+
+func TestJobThatIsSubmittedAcrossARestoreIsRegistered(t *testing.T) {
+	runTest(t, newTreeSource("a"), func(c *cluster) {
+		c.store.beforePublish = func(key segment.Key) {
+			if key.Track == trackRequest && c.store.epoch.CompareAndSwap(0, 1) {
+				clear(c.store.objects)
+			}
+		}
+		manager := NewManager(c.config)
+		c.createJob(manager, client.JobRequest{Titles: []string{"a"}})
+		listed, err := manager.ListJobs(c.Context())
+		require.NoError(c, err)
+		require.Len(c, listed, 1)
+	})
+}
+
+func TestBriefLossOfARecordErasesNoOldJob(t *testing.T) {
+	runTest(t, newTreeSource("a"), func(c *cluster) {
+		c.config.IsIsolated = func() bool { return true } // The job stays at its submission.
+		manager, _ := c.startGateway()
+		id := c.createJob(manager, client.JobRequest{Titles: []string{"a"}})
+		key := newJobRecords(c.store, id).submission.getKey(0)
+		time.Sleep(2*submissionTimeout + commitInterval/2)
+		swapRecord := func(data []byte) (previous []byte) {
+			c.store.mutex.Lock()
+			defer c.store.mutex.Unlock()
+			previous, c.store.objects[key] = c.store.objects[key], data
+			return previous
+		}
+		submitted := swapRecord([]byte{})
+		time.Sleep(2 * commitInterval)
+		swapRecord(submitted)
+		_, err := manager.GetJob(c.Context(), id, 0, 1)
+		require.NoError(c, err)
 	})
 }
 

@@ -97,6 +97,7 @@ func NewManager(config Config) *Manager {
 func (m *Manager) CreateJob(ctx context.Context, request client.JobRequest) (client.Job, error) {
 	request.ID = cmp.Or(request.ID, client.GenerateJobID())
 	id, _ := segment.ParseVersion(request.ID)
+	records := newJobRecords(m.config.Store, id).pinEpoch()
 	// The registration comes first, so that no record is left without one.
 	if err := m.registry.updateList(ctx, func(jobs []registration) ([]registration, error) {
 		if slices.ContainsFunc(jobs, func(job registration) bool { return job.ID == id }) {
@@ -108,12 +109,13 @@ func (m *Manager) CreateJob(ctx context.Context, request client.JobRequest) (cli
 	}); err != nil {
 		return client.Job{}, convertStoreError(err)
 	}
-	records := newJobRecords(m.config.Store, id)
 	err := records.submission.writeRecord(ctx, 0, submission{Request: request, CreatedAt: time.Now().UTC()})
 	switch {
 	case errors.Is(err, errConflict):
 		var first submission
-		if first, err = records.submission.readRecord(ctx, 0); err == nil && !reflect.DeepEqual(first.Request, request) {
+		if first, err = records.submission.readRecord(ctx, 0); errors.Is(err, model.ErrNotFound) {
+			return m.CreateJob(ctx, request) // A restore can have undone the registration.
+		} else if err == nil && !reflect.DeepEqual(first.Request, request) {
 			return client.Job{}, ErrIDInUse
 		}
 	case errors.Is(err, model.ErrRetired):

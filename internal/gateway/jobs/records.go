@@ -85,9 +85,9 @@ func newJobRecords(store Store, id segment.Version) jobRecords {
 	}
 }
 
-// pinEpoch is sequence.pinEpoch for the pages and the checkpoints.
+// pinEpoch is sequence.pinEpoch for all records.
 func (r jobRecords) pinEpoch() jobRecords {
-	r.pages, r.checkpoints = r.pages.pinEpoch(), r.checkpoints.pinEpoch()
+	r.submission, r.pages, r.checkpoints = r.submission.pinEpoch(), r.pages.pinEpoch(), r.checkpoints.pinEpoch()
 	return r
 }
 

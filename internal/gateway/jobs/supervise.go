@@ -86,13 +86,16 @@ func (m *Manager) eraseExpiredJobs(ctx context.Context, registered []registratio
 
 // superviseJob runs the job whenever no other gateway does, and returns when it has ended.
 func (m *Manager) superviseJob(ctx context.Context, records jobRecords, isCreator bool) {
-	id, startedAt := records.title.Version, time.Now()
-	lastCount, changedAt := 0, startedAt
+	id, foundAt := records.title.Version, time.Now()
+	lastCount, changedAt := 0, foundAt
 	for ctx.Err() == nil {
 		records = records.pinEpoch()
 		last, count, err := m.readCheckpoint(ctx, records)
+		if !isGone(err) {
+			foundAt = time.Now() // Only a lasting absence permits the erasure.
+		}
 		switch {
-		case isGone(err) && time.Since(startedAt) > submissionTimeout:
+		case isGone(err) && time.Since(foundAt) > submissionTimeout:
 			_ = m.eraseJob(ctx, id) // After a failure, the job is still registered, and is supervised again.
 			return
 		case err == nil && last.Job.State != client.JobRunning:
@@ -102,7 +105,8 @@ func (m *Manager) superviseJob(ctx context.Context, records jobRecords, isCreato
 			lastCount, changedAt = count, time.Now()
 		case (isCreator && count == 0 || time.Since(changedAt) >= takeoverTimeout) && !m.config.IsIsolated():
 			m.config.Logger.Info("running a job", "job", id, "result_count", last.Job.ResultCount)
-			if err = runJob(ctx, m.config, records, last, count); err == nil {
+			err = runJob(ctx, m.config, records, last, count)
+			if foundAt = time.Now(); err == nil {
 				continue
 			} else if changedAt = time.Now(); ctx.Err() == nil && !errors.Is(err, errConflict) && !isGone(err) {
 				m.config.Logger.Warn("stopped running a job", "job", id, "error", err)

@@ -104,6 +104,7 @@ func (t *Tracker) updateMarkers(
 	if err := t.markerUpdates.Acquire(ctx, 1); err != nil {
 		return err
 	}
+	epoch := t.config.Store.GetEpoch()
 	entries, err := t.config.Store.ListEntries(ctx, id)
 	t.markerUpdates.Release(1)
 	if err != nil {
@@ -116,7 +117,7 @@ func (t *Tracker) updateMarkers(
 		}
 	}
 	for _, key := range markers {
-		err = errors.Join(err, t.addMarker(ctx, key, status.Value))
+		err = errors.Join(err, t.addMarker(ctx, key, status.Value, epoch))
 	}
 	isUnrecorded.Store(err != nil)
 	return err
@@ -163,19 +164,22 @@ func (t *Tracker) recordDeletion(ctx context.Context, id string, version segment
 	if title.WaitUntilSynchronized(ctx) != nil || !title.IsReady(segment.TrackManifest, 0) {
 		return
 	}
-	if count := countMarkers(title, segment.TrackDeletions); count%2 == 0 {
-		_ = t.addMarker(ctx, version.Key(segment.TrackDeletions, count), status) // The next call retries.
+	if key := version.Key(segment.TrackDeletions, countMarkers(title, segment.TrackDeletions)); key.Index%2 == 0 {
+		if epoch, err := t.confirmPredecessor(ctx, key); err == nil {
+			_ = t.addMarker(ctx, key, status, epoch) // The next call retries.
+		}
 	}
 }
 
-func (t *Tracker) addMarker(ctx context.Context, key segment.Key, status Status) error {
+// addMarker takes the store's epoch from before the read that has given the index of key.
+func (t *Tracker) addMarker(ctx context.Context, key segment.Key, status Status, epoch uint64) error {
 	isExcess, track := key.Index >= maxMarkerCount && key.Index%2 == 0, key.Title.Key(key.Track, 0)
 	stored, _ := status.excessMarkerTracks.Load(track)
 	previous, _ := stored.(excessMarker)
 	if isExcess && time.Since(previous.storedAt) < previous.remarkDelay {
 		return fmt.Errorf("marker %s exceeds the limit of %d", key, maxMarkerCount)
 	}
-	content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339)}
+	content := storeclient.Content{Data: time.Now().UTC().AppendFormat(nil, time.RFC3339), Epoch: &epoch}
 	_, _, err := t.config.Store.PublishContent(ctx, key, content)
 	if err == nil && isExcess {
 		status.excessMarkerTracks.Store(track, excessMarker{time.Now(), max(firstRemarkDelay, 2*previous.remarkDelay)})

@@ -14,7 +14,6 @@ import (
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/mounts"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // The mount log has a mountRecord for each mount in the records of any title of one scope. While all
@@ -127,7 +126,7 @@ func (t *Tracker) logMounts(ctx context.Context, mounts []source.Mount) error {
 func (t *Tracker) publishMountRecord(ctx context.Context, key segment.Key, mounts []source.Mount) error {
 	data, err := json.Marshal(mountRecord{Format: mountRecordFormat, Host: t.mounts.host, Scope: t.mounts.scope, Mounts: mounts})
 	if err == nil {
-		_, _, err = t.config.Store.PublishContent(ctx, key, storeclient.Content{Data: data})
+		_, err = t.appendRecord(ctx, key, data)
 	}
 	return err
 }

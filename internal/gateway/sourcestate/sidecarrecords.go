@@ -8,7 +8,6 @@ import (
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // The last object in segment.TrackSidecarRevisions tells the gateways that cannot reach the source which
@@ -64,9 +63,9 @@ func (t *Tracker) recordSidecars(ref segment.TitleRef, listing *Observation[side
 	if listing = t.sidecars.confirmValue(ctx, ref.ID, listing); listing.Err != nil || listing.Value != sidecars {
 		return listing.Err
 	}
-	content := storeclient.Content{Data: []byte(sidecarRecordPrefix + sidecars.revision)}
-	winner, isWinner, err := t.config.Store.PublishContent(ctx, ref.Key(segment.TrackSidecarRevisions, recordCount), content)
-	sidecars.isRecorded.Store(isWinner || winner.Digest == segment.ComputeDigest(content.Data))
+	key := ref.Key(segment.TrackSidecarRevisions, recordCount)
+	isRecorded, err = t.appendRecord(ctx, key, []byte(sidecarRecordPrefix+sidecars.revision))
+	sidecars.isRecorded.Store(isRecorded)
 	return err
 }
 

@@ -23,8 +23,8 @@ import (
 // restorableStore calls beforeSegment, if set, before it commits a segment.
 type restorableStore struct {
 	slowPageStore
-	epoch, restoreEpoch atomic.Uint64
-	beforeSegment       func()
+	epoch, restoreEpoch               atomic.Uint64
+	beforeSegment, beforeSupersession func()
 }
 
 func newRestorableStore() *restorableStore {
@@ -40,6 +40,8 @@ func (s *restorableStore) PublishContent(
 ) (model.Entry, bool, error) {
 	if key.Track == segment.Track720p && s.beforeSegment != nil {
 		s.beforeSegment()
+	} else if key.Track == segment.TrackSuperseded && s.beforeSupersession != nil {
+		s.beforeSupersession()
 	}
 	if err := ctx.Err(); err != nil {
 		return model.Entry{}, false, err
@@ -91,6 +93,16 @@ func TestPageOfAnotherProbeSupersedesTheVersion(t *testing.T) {
 	require.ErrorIs(t, store.newWorker(t, pageEncoder{})(segment.Track720p), segment.ErrSuperseded)
 	require.Empty(t, store.getText(t, segment.Track720p))
 	require.NotEmpty(t, store.getText(t, segment.TrackSuperseded))
+}
+
+func TestDefectOfAProbeThatARestoreUndoesSupersedesNothing(t *testing.T) {
+	store := newRestorableStore()
+	require.NoError(t, store.newWorker(t, pageEncoder{page: "page"})(segment.TrackManifest))
+	bundles, _ := bundle.Pack([][]byte{[]byte("orphan")})
+	store.objects.Store(store.getPageKey(t), bundles[0])
+	store.beforeSupersession = sync.OnceFunc(store.restoreEmptyBackup)
+	require.Error(t, store.newWorker(t, pageEncoder{})(segment.Track720p))
+	require.Empty(t, store.getText(t, segment.TrackSuperseded))
 }
 
 // interruptedEncoder calls interrupt before it emits its page.

@@ -24,10 +24,11 @@ func (e *Executor) explainFailure(ctx context.Context, task Task, failure error)
 	}
 	if _, err := monitorRead(task.monitor, func() ([]byte, error) { return task.file.GetProvenance(ctx) }); err != nil || !isDefect {
 		return cmp.Or(err, failure)
-	} else if err := e.checkUsedProbe(ctx, task); err != nil {
-		return err // The defect is that of a probe that is no longer stored.
 	}
-	return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, formatSupersessionCause(failure)), failure)
+	// The defect can be that of a probe that is no longer stored.
+	return e.runWhileProbeIsStored(ctx, task, func(ctx context.Context, epoch *uint64) error {
+		return errors.Join(e.guard.SupersedeVersion(ctx, task.Title, formatSupersessionCause(failure), epoch), failure)
+	})
 }
 
 func (e *Executor) probeTitle(ctx context.Context, task Task, name string) error {
