@@ -36,12 +36,16 @@ func (d *memoryDigests) ReadRecord(ctx context.Context, number uint32) ([]byte, 
 	return d.LoadRecord(ctx, number), nil
 }
 
-func (d *memoryDigests) SaveRecord(_ context.Context, number uint32, record []byte) error {
+func (d *memoryDigests) SaveRecord(_ context.Context, number uint32, record []byte) (bool, error) {
 	d.Store(number, record)
-	return nil
+	return true, nil
 }
 
-func (*memoryDigests) OfferRecord(uint32, []byte) bool { return false }
+func (d *memoryDigests) GetID() any { return d }
+
+func (*memoryDigests) ReadOtherRecords(context.Context, uint32) ([][]byte, error) { return nil, nil }
+
+func (*memoryDigests) StartSave(func(context.Context)) bool { return false }
 
 // BenchmarkIndexSource measures the index pass over one title of an archive, with empty caches and its child processes.
 func BenchmarkIndexSource(b *testing.B) {

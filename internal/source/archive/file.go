@@ -113,6 +113,20 @@ func (f *file) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece] {
 	}
 }
 
+// OfferDigests implements sealed.DigestSaver.
+func (f *file) OfferDigests(ctx context.Context) {
+	if title, isChunked := f.Content.(*sealed.ChunkedTitle); isChunked {
+		title.OfferDigests(ctx)
+	}
+}
+
+// InheritDigests implements sealed.DigestSaver.
+func (f *file) InheritDigests(ctx context.Context) {
+	if title, isChunked := f.Content.(*sealed.ChunkedTitle); isChunked {
+		title.InheritDigests(ctx)
+	}
+}
+
 func (f *file) IsEncrypted() bool { return f.identityID != "" }
 
 func (*file) Close() error { return nil }

@@ -24,6 +24,7 @@ const passChunkBytes = sequential.PieceBytes + 100_001
 type memoryDigestStore struct {
 	records sync.Map
 	saveErr error
+	saves   sync.WaitGroup
 }
 
 func (s *memoryDigestStore) LoadRecord(_ context.Context, number uint32) []byte {
@@ -36,13 +37,20 @@ func (s *memoryDigestStore) ReadRecord(ctx context.Context, number uint32) ([]by
 	return s.LoadRecord(ctx, number), nil
 }
 
-func (s *memoryDigestStore) SaveRecord(_ context.Context, number uint32, record []byte) error {
-	s.records.LoadOrStore(number, record)
-	return s.saveErr
+func (s *memoryDigestStore) SaveRecord(_ context.Context, number uint32, record []byte) (bool, error) {
+	_, wasStored := s.records.LoadOrStore(number, record)
+	return !wasStored, s.saveErr
 }
 
-func (s *memoryDigestStore) OfferRecord(number uint32, record []byte) bool {
-	return s.SaveRecord(context.Background(), number, record) == nil
+func (s *memoryDigestStore) GetID() any { return s }
+
+func (*memoryDigestStore) ReadOtherRecords(context.Context, uint32) ([][]byte, error) {
+	return nil, nil
+}
+
+func (s *memoryDigestStore) StartSave(save func(context.Context)) bool {
+	s.saves.Go(func() { save(context.Background()) })
+	return true
 }
 
 func (f *fixture) runPass(ctx context.Context) error {
@@ -159,6 +167,7 @@ func testStoredDigests(t *testing.T, f *fixture) {
 	countReadBytes := func(store *memoryDigestStore) int {
 		catalog := f.openCatalog()
 		require.NoError(t, readFilm(sealed.WithDigestStore(t.Context(), store), t, catalog, plaintext, offset))
+		store.saves.Wait()
 		return int(catalog.sliceHolder.ReadBytes.Load())
 	}
 	played, indexed := &memoryDigestStore{}, &memoryDigestStore{}
@@ -180,6 +189,7 @@ func testStoredDigests(t *testing.T, f *fixture) {
 
 	record, otherChunk := played.LoadRecord(t.Context(), 1), &memoryDigestStore{}
 	require.NoError(t, readFilm(sealed.WithDigestStore(t.Context(), otherChunk), t, f.openCatalog(), plaintext, 0))
+	otherChunk.saves.Wait()
 	renumbered := append(bytes.Clone(record[:5]), otherChunk.LoadRecord(t.Context(), 0)[5:]...)
 	for _, damaged := range [][]byte{
 		{}, record[:7], record[:len(record)-1], flipBit(record, 0), flipBit(record, 5), flipBit(record, len(record)/2), renumbered,

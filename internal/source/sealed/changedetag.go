@@ -21,14 +21,26 @@ func (c *Chunk) hasChangedETag(err error) bool {
 	return c.ETag != "" && problem.GetCode(err) == problem.VersionGone
 }
 
-// requireDigests is loadDigests without its timeout. It fails with missingErr if the chunk has no record.
+// requireDigests is loadDigests without its timeout, and also tries the title's other versions. An entry opens only for the same
+// element of a manifest, so theirs prove as much as its own. It fails with missingErr if the chunk has no record.
 func (r chunkRecords) requireDigests(ctx context.Context, missingErr error) (authenticChunk, error) {
-	if store := findDigestStore(ctx); store != nil {
-		for _, number := range []uint32{r.groupNumber, r.index} {
-			record, err := store.ReadRecord(ctx, number)
-			if authentic, isFound := r.findEntry(record); isFound || err != nil {
-				return authentic, err
-			}
+	store, numbers := findDigestStore(ctx), []uint32{r.groupNumber, r.index}
+	if store == nil {
+		return authenticChunk{}, missingErr
+	}
+	for _, number := range numbers {
+		record, err := store.ReadRecord(ctx, number)
+		if authentic, isFound := r.findEntry(record); isFound || err != nil {
+			authentic.storeID = store.GetID()
+			return authentic, err
+		}
+	}
+	for _, number := range numbers {
+		records, err := store.ReadOtherRecords(ctx, number)
+		if authentic, isFound := r.findEntryInAny(records); isFound {
+			return authentic, nil
+		} else if err != nil {
+			return authenticChunk{}, err
 		}
 	}
 	return authenticChunk{}, missingErr
@@ -52,9 +64,15 @@ func (t *ChunkedTitle) readNonce(ctx context.Context, index int) ([]byte, error)
 	return nonce, err
 }
 
+// refusalKey keeps a refusal from readers that have other records.
+type refusalKey struct {
+	storeID any
+	index   int
+}
+
 // findRefusal returns the recent diagnosis of chunk index, if its ETag has changed.
-func (t *ChunkedTitle) findRefusal(index int) error {
-	if diagnose, isKnown := t.refusals.Load(index); isKnown {
+func (t *ChunkedTitle) findRefusal(ctx context.Context, index int) error {
+	if diagnose, isKnown := t.refusals.Load(refusalKey{findDigestStoreID(ctx), index}); isKnown {
 		return diagnose.(func() error)()
 	}
 	return nil
@@ -62,12 +80,13 @@ func (t *ChunkedTitle) findRefusal(index int) error {
 
 // refuseChunk shares one diagnosis among the reads of chunk index, whose ETag has changed.
 func (t *ChunkedTitle) refuseChunk(ctx context.Context, index int, cause error) error {
-	diagnose, _ := t.refusals.LoadOrStore(index, sync.OnceValue(func() error {
+	key := refusalKey{findDigestStoreID(ctx), index}
+	diagnose, _ := t.refusals.LoadOrStore(key, sync.OnceValue(func() error {
 		err, lifetime := t.diagnoseFailure(context.WithoutCancel(ctx), index, cause), refusalLifetime
 		if problem.GetCode(err) != problem.SourceDamaged {
 			lifetime = 0
 		}
-		time.AfterFunc(lifetime, func() { t.refusals.Delete(index) })
+		time.AfterFunc(lifetime, func() { t.refusals.Delete(key) })
 		return err
 	}))
 	return diagnose.(func() error)()

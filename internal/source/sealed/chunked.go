@@ -26,8 +26,9 @@ type ChunkedTitle struct {
 	// endOffsets holds the plaintext offset at which each chunk ends.
 	endOffsets []int64
 	gcm        *GCMReader
-	// refusals holds the diagnoses of refuseChunk, by chunk index.
+	// refusals holds the diagnoses of refuseChunk, by refusalKey.
 	refusals sync.Map
+	ledger   digestLedger
 }
 
 // OpenTitle decrypts the manifest, whose chunks are in store. It reads no chunk.
@@ -78,13 +79,13 @@ func (t *ChunkedTitle) LocateChunk(offset int64) source.Range {
 // LoadBlocks implements blockcache.Content.
 func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (plaintext []byte, err error) {
 	index, extent := t.locateChunk(blocks.Start)
-	if err := t.findRefusal(index); err != nil {
+	if err := t.findRefusal(ctx, index); err != nil {
 		return nil, err
 	}
 	withinChunk := source.Range{Start: blocks.Start - extent.Start, End: blocks.End - extent.Start}
 	chunk := *t.chunks[index]
 	if chunk.Name = t.getObjectName(index); chunk.Cipher == CipherGCM {
-		plaintext, err = t.gcm.readBlocks(ctx, t.Identity, &chunk, t.locateRecords(index), withinChunk)
+		plaintext, err = t.gcm.readBlocks(ctx, t, index, &chunk, withinChunk)
 	} else {
 		plaintext, err = chunk.readAgeUnits(ctx, t.store, chunk.getObject(), withinChunk)
 	}

@@ -21,14 +21,18 @@ const (
 
 // DigestStore keeps the digest records of one version of a title. Nothing that it returns is trusted.
 type DigestStore interface {
+	// GetID returns a comparable value that is equal for stores with the same records.
+	GetID() any
 	// LoadRecord returns a read-only record, or nil if it is missing or would take longer than a read of its chunk.
 	LoadRecord(ctx context.Context, number uint32) []byte
 	// ReadRecord is LoadRecord for a chunk that cannot be read without its record. It fails unless the store answers.
 	ReadRecord(ctx context.Context, number uint32) ([]byte, error)
-	// SaveRecord returns nil once a record with that number is durable.
-	SaveRecord(ctx context.Context, number uint32, record []byte) error
-	// OfferRecord may save a record in the background, and reports whether it tries to.
-	OfferRecord(number uint32, record []byte) bool
+	// ReadOtherRecords is ReadRecord for all other versions of the title.
+	ReadOtherRecords(ctx context.Context, number uint32) ([][]byte, error)
+	// SaveRecord succeeds once a record with that number is durable, and reports whether it is this one.
+	SaveRecord(ctx context.Context, number uint32, record []byte) (isWinner bool, _ error)
+	// StartSave runs save in the background, unless the version may store nothing yet, and reports whether it does.
+	StartSave(save func(ctx context.Context)) bool
 }
 
 type digestStoreKey struct{}
@@ -41,6 +45,14 @@ func WithDigestStore(ctx context.Context, store DigestStore) context.Context {
 func findDigestStore(ctx context.Context) DigestStore {
 	store, _ := ctx.Value(digestStoreKey{}).(DigestStore)
 	return store
+}
+
+// findDigestStoreID returns nil without a store.
+func findDigestStoreID(ctx context.Context) any {
+	if store := findDigestStore(ctx); store != nil {
+		return store.GetID()
+	}
+	return nil
 }
 
 // chunkRecords locates the digests of one chunk in the records of its title.
@@ -106,6 +118,7 @@ func (r chunkRecords) loadDigests(ctx context.Context) (_ authenticChunk, isFoun
 	if store := findDigestStore(ctx); store != nil {
 		for _, number := range []uint32{r.groupNumber, r.index} {
 			if authentic, isFound := r.findEntry(store.LoadRecord(ctx, number)); isFound {
+				authentic.storeID = store.GetID()
 				return authentic, true
 			}
 		}
@@ -113,10 +126,12 @@ func (r chunkRecords) loadDigests(ctx context.Context) (_ authenticChunk, isFoun
 	return authenticChunk{}, false
 }
 
-// offerDigests stores digests that this worker has authenticated, unless an earlier read has done so.
-func (r chunkRecords) offerDigests(ctx context.Context, authentic authenticChunk) {
-	store := findDigestStore(ctx)
-	if store != nil && authentic.needsRecord != nil && authentic.needsRecord.Swap(false) {
-		authentic.needsRecord.Store(!store.OfferRecord(r.index, r.appendEntry(nil, authentic)))
+// findEntryInAny is findEntry for the first of records that has the chunk.
+func (r chunkRecords) findEntryInAny(records [][]byte) (_ authenticChunk, isFound bool) {
+	for _, record := range records {
+		if authentic, isFound := r.findEntry(record); isFound {
+			return authentic, true
+		}
 	}
+	return authenticChunk{}, false
 }

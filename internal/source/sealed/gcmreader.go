@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
@@ -43,8 +42,8 @@ type authenticChunk struct {
 	digests, nonce, tag []byte
 	// addresses holds, for each slice, the other worker that has cached it, if any.
 	addresses [maxSliceCount]string
-	// needsRecord is nil for digests that come from a record.
-	needsRecord *atomic.Bool
+	// storeID is that of the DigestStore whose own record has supplied the digests, or nil.
+	storeID any
 }
 
 // NewGCMReader returns a reader that shares the authentication of chunks with the peers of holder.
@@ -57,11 +56,12 @@ func NewGCMReader(holder *SliceHolder, peerReadShare float64) *GCMReader {
 
 func (r *GCMReader) isShared(chunk *Chunk) bool { return r.peers != nil && chunk.Size > minSliceBytes }
 
-// readBlocks returns the plaintext of whole blocks of chunk, or ErrAuthentication.
+// readBlocks returns the plaintext of whole blocks of chunk, which is at index in title, or ErrAuthentication.
 // Only those within one slice can come from a cache.
 func (r *GCMReader) readBlocks(
-	ctx context.Context, identity Identity, chunk *Chunk, records chunkRecords, blocks source.Range,
+	ctx context.Context, title *ChunkedTitle, index int, chunk *Chunk, blocks source.Range,
 ) ([]byte, error) {
+	records := title.locateRecords(index)
 	key, err := gcmrange.NewKey(chunk.Key)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (r *GCMReader) readBlocks(
 			if stored, isFound := records.loadDigests(ctx); isFound {
 				return stored, nil
 			}
-			authentic, err := r.authenticateChunk(ctx, identity, key, chunk, options)
+			authentic, err := r.authenticateChunk(ctx, title.Identity, key, chunk, options)
 			if chunk.hasChangedETag(err) {
 				return records.requireDigests(ctx, err)
 			}
@@ -97,7 +97,7 @@ func (r *GCMReader) readBlocks(
 	if err != nil {
 		return nil, err
 	}
-	records.offerDigests(ctx, authentic)
+	title.addToLedger(ctx, index, chunkID, authentic)
 	isAuthentic := func(ciphertext []byte) bool {
 		return int64(len(ciphertext)) == blocks.Length() && key.MatchesDigests(authentic.digests, ciphertext, blocks.Start)
 	}
@@ -156,8 +156,7 @@ func combineDigests(
 		return authenticChunk{}, err
 	}
 	combined, err := verifyDigests(key, chunk, results)
-	combined.addresses, combined.needsRecord = addresses, &atomic.Bool{}
-	combined.needsRecord.Store(true)
+	combined.addresses = addresses
 	return combined, err
 }
 

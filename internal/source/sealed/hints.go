@@ -40,7 +40,7 @@ func (t *ChunkedTitle) NewHintLoader() HintLoader {
 	}
 	return func(ctx context.Context, plaintext source.Range) ([]byte, error) {
 		index, extent := t.locateChunk(plaintext.Start)
-		if err := t.findRefusal(index); err != nil {
+		if err := t.findRefusal(ctx, index); err != nil {
 			return nil, err
 		}
 		withinChunk := source.Range{Start: plaintext.Start - extent.Start, End: min(plaintext.End, extent.End) - extent.Start}

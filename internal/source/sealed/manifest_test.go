@@ -38,7 +38,8 @@ func decryptFirstBlock(t *testing.T, store objectstore.Store, text []byte) ([]by
 	if chunk.Cipher == CipherAge {
 		return chunk.readAgeUnits(t.Context(), store, chunk.getObject(), block)
 	}
-	return NewGCMReader(NewSliceHolder(store, nil, nil, 1<<20), 0).readBlocks(t.Context(), Identity{}, chunk, chunkRecords{}, block)
+	title := &ChunkedTitle{chunks: parsed.Chunks, endOffsets: []int64{chunk.Size}}
+	return NewGCMReader(NewSliceHolder(store, nil, nil, 1<<20), 0).readBlocks(t.Context(), title, 0, chunk, block)
 }
 
 func TestManifestWrittenByAnotherProgram(t *testing.T) {

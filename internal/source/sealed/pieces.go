@@ -25,11 +25,9 @@ func (t *ChunkedTitle) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece
 			if chunk.Cipher == CipherGCM {
 				pieces = t.loadGCMPieces(ctx, index, extent.Start, group)
 			}
-			number := t.locateRecords(index).groupNumber
-			endsGroup := index+1 == len(t.chunks) || t.locateRecords(index+1).groupNumber != number
 			for piece := range pieces {
-				if wait := piece.Wait; endsGroup && piece.End == extent.End {
-					piece.Wait = func() error { return group.saveAfter(ctx, number, wait()) }
+				if wait := piece.Wait; t.endsGroup(index) && piece.End == extent.End {
+					piece.Wait = func() error { return group.saveAfter(ctx, wait()) }
 				}
 				if !yield(piece) {
 					return
@@ -39,16 +37,16 @@ func (t *ChunkedTitle) LoadPieces(ctx context.Context) iter.Seq[sequential.Piece
 	}
 }
 
-// digestGroup collects the record of one group of chunks after another.
-type digestGroup struct{ record []byte }
+// digestGroup collects the entries of one group of chunks after another.
+type digestGroup struct{ entries []digestEntry }
 
-// saveAfter stores the record, and returns the result of the last piece of its group unless that fails.
-func (g *digestGroup) saveAfter(ctx context.Context, number uint32, result error) error {
-	record, store := g.record, findDigestStore(ctx)
-	g.record = nil
-	if store == nil || record == nil || sequential.EndsPass(result) {
+// saveAfter stores the entries, and returns the result of the last piece of their group unless that fails.
+func (g *digestGroup) saveAfter(ctx context.Context, result error) error {
+	entries, store := g.entries, findDigestStore(ctx)
+	g.entries = nil
+	if store == nil || sequential.EndsPass(result) {
 		return result
-	} else if err := store.SaveRecord(ctx, number, record); err != nil {
+	} else if err := saveGroup(ctx, store, entries); err != nil {
 		return err
 	}
 	return result
@@ -89,7 +87,7 @@ func (t *ChunkedTitle) loadGCMPieces(ctx context.Context, index int, start int64
 			return t.explainFailure(ctx, index, err)
 		}
 		keystream = key.NewKeystream(authentic.nonce)
-		group.record = t.locateRecords(index).appendEntry(group.record, authentic)
+		group.entries = append(group.entries, digestEntry{t.locateRecords(index), authentic})
 		return nil
 	})
 	return func(yield func(sequential.Piece) bool) {

@@ -1,14 +1,19 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -16,19 +21,58 @@ import (
 const (
 	// digestLoadTimeout is about the time in which workers authenticate a chunk without its record.
 	digestLoadTimeout = 200 * time.Millisecond
-	// maxDigestOfferCount bounds the publishes of digest records that no task waits for.
+	// maxDigestOfferCount bounds the titles whose digest records are being saved while no task waits for them.
 	maxDigestOfferCount = 16
 )
 
-// digestStore implements sealed.DigestStore. Its records are sealed under the source key, so they need no segment key.
+// digestStore implements sealed.DigestStore for one task. Its records are sealed under the source key, not a segment key.
 type digestStore struct {
 	*Executor
-	title segment.TitleRef
+	titleID string
+	version segment.TitleVersion
 	// track is that of the task.
 	track segment.Track
+	// isProbing holds back the saves, because a version whose probe fails stores nothing.
+	isProbing atomic.Bool
+
+	listingMutex sync.Mutex
+	// otherVersions is nil until the first listing. It has the other versions with a record of each number.
+	otherVersions map[uint32][]segment.TitleVersion
 }
 
-func (s digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
+// useDigests calls use with a context whose reads of file use and add to the digest records of the task's version,
+// or for a subtitle version those of its parent.
+func (e *Executor) useDigests(ctx context.Context, task Task, file source.File, use func(context.Context) error) error {
+	saver, isSaver := file.(sealed.DigestSaver)
+	if !isSaver {
+		return use(ctx)
+	}
+	version := task.Title.TitleVersion
+	if parent, isSubtitleVersion := task.Title.FindParentVersion(e.config.Profile); isSubtitleVersion {
+		version = parent.TitleVersion
+	}
+	newStore := func() *digestStore {
+		return &digestStore{Executor: e, titleID: task.Title.ID, version: version, track: task.Track}
+	}
+	store := newStore()
+	store.isProbing.Store(task.Track == segment.TrackManifest)
+	ctx = sealed.WithDigestStore(ctx, store)
+	err := use(ctx)
+	if err == nil {
+		store.isProbing.Store(false)
+	}
+	// Only a probe or an index pass starts a version. Its own listing can predate the records of its predecessor.
+	if err == nil && version == task.Title.TitleVersion &&
+		(task.Track == segment.TrackManifest || task.Track == segment.TrackIndexRecord) {
+		saver.InheritDigests(sealed.WithDigestStore(ctx, newStore()))
+	}
+	saver.OfferDigests(ctx)
+	return err
+}
+
+func (s *digestStore) GetID() any { return s.newEpochKey(s.version.Key(segment.TrackBlockDigests, 0)) }
+
+func (s *digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
 	load := func(ctx context.Context, key cacheKey) ([]byte, error) {
 		timeout := digestLoadTimeout
 		if s.track.IsCopied() {
@@ -40,35 +84,71 @@ func (s digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
 		object, err := s.config.Store.Get(ctx, key.Key)
 		return object.Data, err
 	}
-	key := cacheKey{Key: s.title.Key(segment.TrackBlockDigests, number)}
+	key := s.newEpochKey(s.version.Key(segment.TrackBlockDigests, number))
 	record, _ := s.indexPages.Get(ctx, key, otter.LoaderFunc[cacheKey, []byte](load))
 	return record
 }
 
-func (s digestStore) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
-	object, err := s.config.Store.Get(ctx, s.title.Key(segment.TrackBlockDigests, number))
-	if err == nil || errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrDestroyed) {
+func (s *digestStore) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
+	return s.readRecordOf(ctx, s.version, number)
+}
+
+func (s *digestStore) readRecordOf(ctx context.Context, version segment.TitleVersion, number uint32) ([]byte, error) {
+	object, err := s.config.Store.Get(ctx, version.Key(segment.TrackBlockDigests, number))
+	if err == nil || errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrDestroyed) ||
+		errors.Is(err, model.ErrRetired) && version != s.version {
 		return object.Data, nil
 	}
 	return nil, problem.Errorf(problem.Busy, "read block digest record %d: %w", number, err)
 }
 
-func (s digestStore) SaveRecord(ctx context.Context, number uint32, record []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
-	defer cancel()
-	_, _, err := s.config.Store.PublishContent(ctx, s.title.Key(segment.TrackBlockDigests, number),
-		storeclient.Content{Data: record, IsDeferrable: true, UsesCoordinator: true})
-	return err
+func (s *digestStore) ReadOtherRecords(ctx context.Context, number uint32) (records [][]byte, _ error) {
+	versions, firstErr := s.listOtherVersions(ctx, number)
+	for _, version := range versions {
+		record, err := s.readRecordOf(ctx, version, number)
+		records, firstErr = append(records, record), cmp.Or(firstErr, err)
+	}
+	return records, firstErr
 }
 
-func (s digestStore) OfferRecord(number uint32, record []byte) bool {
-	// A version whose probe fails stores nothing.
-	if s.track == segment.TrackManifest || !s.digestOffers.TryAcquire(1) {
+// listOtherVersions lists the title at most once for the task.
+func (s *digestStore) listOtherVersions(ctx context.Context, number uint32) ([]segment.TitleVersion, error) {
+	s.listingMutex.Lock()
+	defer s.listingMutex.Unlock()
+	if s.otherVersions == nil {
+		ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+		defer cancel()
+		entries, err := s.config.Store.ListEntries(ctx, s.titleID)
+		if err != nil {
+			return nil, problem.Errorf(problem.Busy, "list the block digest records of title %s: %w", s.titleID, err)
+		}
+		s.otherVersions = map[uint32][]segment.TitleVersion{}
+		for _, entry := range entries {
+			if key := entry.Key; key.Track == segment.TrackBlockDigests && key.Title != s.version {
+				s.otherVersions[key.Index] = append(s.otherVersions[key.Index], key.Title)
+			}
+		}
+	}
+	return s.otherVersions[number], nil
+}
+
+func (s *digestStore) SaveRecord(ctx context.Context, number uint32, record []byte) (isWinner bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	_, isWinner, err = s.config.Store.PublishContent(ctx, s.version.Key(segment.TrackBlockDigests, number),
+		storeclient.Content{Data: record, IsDeferrable: true, UsesCoordinator: true})
+	return isWinner, err
+}
+
+func (s *digestStore) StartSave(save func(ctx context.Context)) bool {
+	if s.isProbing.Load() {
 		return false
 	}
 	go func() {
-		defer s.digestOffers.Release(1)
-		_ = s.SaveRecord(s.publishContext, number, record) // Without the record, the next worker reads the chunk.
+		if s.digestOffers.Acquire(s.publishContext, 1) == nil {
+			defer s.digestOffers.Release(1)
+			save(s.publishContext)
+		}
 	}()
 	return true
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -207,17 +206,18 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 	}
 	defer file.Close()
 	task.file = e.guard.TrackFile(title, file)
-	ctx = sealed.WithDigestStore(ctx, digestStore{e, title, task.Track})
 	if task.Tier == demand.Background {
 		ctx = source.MarkBackground(ctx)
 	}
 	if task.mayReadFromPeers() {
 		ctx = source.MarkDeferrable(ctx)
 	}
-	if err = use(ctx, task, name); e.bypassManifest(ctx, task, err) {
-		err = use(ctx, task, name)
-	}
-	return e.explainFailure(ctx, task, err)
+	return e.useDigests(ctx, task, file, func(ctx context.Context) (err error) {
+		if err = use(ctx, task, name); e.bypassManifest(ctx, task, err) {
+			err = use(ctx, task, name)
+		}
+		return e.explainFailure(ctx, task, err)
+	})
 }
 
 func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encoder.Job, error) {
