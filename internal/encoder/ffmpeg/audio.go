@@ -45,13 +45,5 @@ func (r *titleReader) encodeAudio(ctx context.Context, job *transcode.Job) error
 	}
 	streams := r.Data.Description.ListAudioTracks()[ordinal]
 	source := transcode.AudioSource{Streams: streams, Origin: job.Origin, TryInputs: job.TryInputs}
-	// Only the decoder can tell a small frame of 5.1 from one of mono.
-	isIndexedAAC := streams[0].Codec == "aac" && r.Data.GetIndex().HasStream(streams[0].Index)
-	job.RejectsUndecodedAudio = isIndexedAAC && !r.HasAudioDecoderFailed
-	err := transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
-	if errors.Is(err, transcode.ErrUndecodedAudio) {
-		r.HasAudioDecoderFailed = true
-		return r.encodeAudio(ctx, job)
-	}
-	return err
+	return transcode.EncodeAudio(ctx, job, []transcode.AudioSource{source}, phase)
 }

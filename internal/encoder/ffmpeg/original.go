@@ -21,6 +21,10 @@ func (p *titleProbe) planCopies(ctx context.Context, manifest *segment.Manifest,
 	source := p.data.NewRemuxSource(content, p.pages.LoadPage)
 	source.Pages, source.MayReadAll = p.pages, p.data.IsComplete
 	source.IsCached = video != nil && video.HasAllInheritedSets && p.isSmall() && p.file.NewSparseReader(ctx) != nil
+	if stored := limits.Stored; stored != nil && len(stored.Original.Tracks) > 0 {
+		data, _ := reader.DecodeTitleData(stored) // The comparison of the probes reports the error.
+		source.StoredPlan = data.Remux
+	}
 	p.data.Remux, err = remux.NewPlan(source, manifest, limits)
 	return err
 }

@@ -182,7 +182,7 @@ func TestUnsuitableStreamsOfOtherCodecsAreNotCopied(t *testing.T) {
 func TestSegmentThatNoEncodeCanReplaceEndsTheCopy(t *testing.T) {
 	t.Parallel()
 	data := generateFile(t, "mp4", "-f lavfi -i testsrc2=s=320x240:r=25:d=16,noise=alls=60:allf=t "+
-		"-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -b:v 7M")
+		"-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -b:v 7M -colorspace bt709")
 	require.Greater(t, len(data), remux.MaxFullyInspectedBytes)
 	title := probeWithLimits(t, data, remux.Limits{VideoBitsPerSecond: remux.DefaultMaxBitsPerSecond})
 	samples, err := fragment.ParseSamples(title.remuxTrack(t, segment.TrackOriginal)[1+4])

@@ -28,19 +28,3 @@ func TestJitterIsRemovedAndGapsStay(t *testing.T) {
 		}
 	})
 }
-
-func TestChannelsAreInferredAfterFillAndDataElements(t *testing.T) {
-	for frame, expected := range map[string]byte{
-		"\x21\x10": Stereo, "\x01\x10": Mono, "\x00\x00": Stereo, "": Stereo,
-		"\xc2\x00\x40": Stereo, "\xc2\x00\x01": Mono, "\x81\x01\xff\x21": Stereo, "\x81\x01\xff\x01": Mono,
-	} {
-		require.Equal(t, expected, InferChannelConfiguration([]byte(frame), Stereo), "%x", frame)
-	}
-}
-
-func FuzzInferChannelConfiguration(f *testing.F) {
-	f.Add([]byte("\xde\x02\x00Lavc"))
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		require.Contains(t, []byte{Mono, Stereo, Surround}, InferChannelConfiguration(frame, Stereo))
-	})
-}

@@ -37,6 +37,12 @@ type CopyIndex interface {
 	SplitFrames(sample []byte) ([][]byte, error)
 }
 
+// CheckingIndex is a CopyIndex whose SplitFrames also compares the framing that it removes with the description of the stream.
+type CheckingIndex interface {
+	// DisableChecks returns an index that yields the same frames without that comparison.
+	DisableChecks() CopyIndex
+}
+
 // Index is a CopyIndex whose excerpts have a Muxer, so that encodes can use it.
 type Index interface {
 	CopyIndex
@@ -123,6 +129,9 @@ type Excerpt struct {
 	NextKeyframe *Sample
 	// FollowingSamples holds, for Matroska, those that the search has read after Samples.
 	FollowingSamples []Sample
+	// In a transport stream, packets are missing before the samples at OffsetsAfterLoss, and can be so at the end of those
+	// at TruncatedOffsets.
+	OffsetsAfterLoss, TruncatedOffsets []int64
 	// HasOutlier means that the search has replaced the timestamp of a packet: see OutlierRepair.
 	HasOutlier bool
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.

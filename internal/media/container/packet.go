@@ -8,6 +8,7 @@ import (
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/hevc"
 
+	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/inheritance"
 )
 
@@ -128,6 +129,21 @@ func classifyVC1Unit(unit []byte) (unitKind, bool) {
 
 // HasNALUnits reports whether codec is H.264 or HEVC.
 func HasNALUnits(codec string) bool { return codec == "h264" || codec == "hevc" }
+
+// IsOnePicture reports whether the slices of a packet of H.264 or HEVC start a picture, and no second one.
+func IsOnePicture(codec string, packet []byte) bool {
+	classify, hasPicture := unitClassifiers[codec], false
+	for unit := range h264.ListUnits(packet, h264.LengthSize) {
+		if len(unit) < startCodeBytes {
+			continue
+		} else if kind, _ := classify(unit); kind == unitPicture && hasPicture || kind == unitSlice && !hasPicture {
+			return false
+		} else if kind == unitPicture {
+			hasPicture = true
+		}
+	}
+	return hasPicture
+}
 
 // AppendUnit adds a unit of codec to Packet.Headers.
 func AppendUnit(headers []byte, codec string, unit []byte) []byte {

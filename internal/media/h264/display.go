@@ -63,12 +63,18 @@ func (c bitCopier) copyUpToVUI() {
 
 // SetDisplayProperties returns an SPS of progressive 4:2:0 video whose VUI states the values of those boxes that are not nil.
 func SetDisplayProperties(sps []byte, aspect *mp4.PaspBox, color *mp4.ColrBox) ([]byte, error) {
+	emptyVUI := []byte{0, 0x40} // Nine flags that are not set, and the stop bit.
+	return rewriteVUI(sps, bitCopier.copyUpToVUI, emptyVUI, aspect, color)
+}
+
+// rewriteVUI changes the first fields of the VUI, which H.264 and HEVC share. emptyVUI is the rest of an SPS whose VUI has no field.
+func rewriteVUI(sps []byte, copyUpToVUI func(bitCopier), emptyVUI []byte, aspect *mp4.PaspBox, color *mp4.ColrBox) ([]byte, error) {
 	const extendedAspectRatio, unspecifiedFormat = 255, 5
 	var output bytes.Buffer
 	copier := bitCopier{bits.NewEBSPReader(bytes.NewReader(TrimPadding(sps))), bits.NewEBSPWriter(&output)}
-	copier.copyUpToVUI()
+	copyUpToVUI(copier)
 	if hasVUI := copier.reader.ReadFlag(); !hasVUI && copier.reader.AccError() == nil {
-		copier.reader = bits.NewEBSPReader(bytes.NewReader([]byte{0, 0x40})) // Nine flags that are not set, and the stop bit.
+		copier.reader = bits.NewEBSPReader(bytes.NewReader(emptyVUI))
 	}
 	writer, discarder := copier.writer, bitCopier{copier.reader, bits.NewEBSPWriter(io.Discard)}
 	writer.Write(1, 1)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/Eyevinn/mp4ff/aac"
-	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/media"
@@ -12,21 +11,6 @@ import (
 )
 
 const maxSampleRate = 48_000
-
-// The IDs of the syntactic elements of an AAC frame (ISO/IEC 14496-3, 4.4.2).
-const (
-	singleElement       = 0
-	pairElement         = 1
-	lowFrequencyElement = 3
-	endElement          = 7
-)
-
-// channelElements holds the elements of a frame by channel configuration.
-var channelElements = map[byte][]uint{
-	1: {singleElement}, 2: {pairElement}, 3: {singleElement, pairElement}, 4: {singleElement, pairElement, singleElement},
-	5: {singleElement, pairElement, pairElement}, 6: {singleElement, pairElement, pairElement, lowFrequencyElement},
-	7: {singleElement, pairElement, pairElement, pairElement, lowFrequencyElement},
-}
 
 // aacCodec implements audioCodec for AAC-LC.
 type aacCodec struct {
@@ -43,7 +27,7 @@ func (c aacCodec) configure(record []byte) (format audioFormat, _ error) {
 	case configuration.ObjectType != aac.AAClc || configuration.SBRPresentFlag || c.audio.FrameStep != media.AACFrameSamples ||
 		int64(configuration.SamplingFrequency) != c.audio.SampleRate:
 		return format, newRefusal("the audio is not AAC-LC with %d samples in each frame", media.AACFrameSamples)
-	case channelElements[configuration.ChannelConfiguration] == nil:
+	case configuration.ChannelConfiguration == 0 || configuration.ChannelConfiguration > audioframes.MaxChannelConfiguration:
 		return format, newRefusal("the AAC channel configuration is %d, expected 1 to 7", configuration.ChannelConfiguration)
 	case c.audio.SampleRate > maxSampleRate:
 		return format, newRefusal("the sample rate is %d Hz, expected at most %d", c.audio.SampleRate, maxSampleRate)
@@ -56,26 +40,16 @@ func (c aacCodec) configure(record []byte) (format audioFormat, _ error) {
 
 func (c aacCodec) checkFrames(frames []audioframes.Frame) error {
 	for _, frame := range frames {
-		if audioframes.InferChannelConfiguration(frame.Data, c.plan.ChannelCount) != c.plan.ChannelCount {
+		switch layout := audioframes.ParseLayout(frame.Data, c.audio.SampleRate); {
+		case layout.FindChannelConfiguration() == c.plan.ChannelCount || isLostFrame(frame.Data):
+		case layout == "":
+			return newRefusal("%w: audio frame %d is damaged, or not AAC-LC at %d Hz",
+				media.ErrNeedsEncode, frame.GetNumber(c.audio.FrameStep), c.audio.SampleRate)
+		default:
 			return newRefusal("%w: the channels change at audio frame %d", media.ErrNeedsEncode, frame.GetNumber(c.audio.FrameStep))
 		}
 	}
 	return nil
 }
 
-// buildSilentFrame returns a frame without scale factor bands.
-func (c aacCodec) buildSilentFrame() []byte {
-	const idBits, tagBits, emptyChannelBits = 3, 4, 22
-	var frame bytes.Buffer
-	writer, counts := bits.NewWriter(&frame), map[uint]uint{}
-	for _, element := range channelElements[c.plan.ChannelCount] {
-		writer.Write(element<<tagBits|counts[element], idBits+tagBits)
-		if counts[element]++; element == pairElement {
-			writer.Write(0, 1+emptyChannelBits) // The first bit is common_window.
-		}
-		writer.Write(0, emptyChannelBits)
-	}
-	writer.Write(endElement, idBits)
-	writer.Flush()
-	return frame.Bytes()
-}
+func (c aacCodec) buildSilentFrame() []byte { return audioframes.BuildSilentFrame(c.plan.ChannelCount) }

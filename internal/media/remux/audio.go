@@ -93,6 +93,9 @@ func countLosses(frames []audioframes.Frame, audio *media.Audio) (count int) {
 	return min(count, len(frames)/3)
 }
 
+// isLostFrame reports whether frame has only zeros, which no encoder writes.
+func isLostFrame(frame []byte) bool { return len(bytes.TrimRight(frame, "\x00")) == 0 }
+
 // readSegment returns the samples of the segment at index. A gap becomes silence, and an overlap drops the earlier frame.
 func (p audioPlan) readSegment(
 	source *Source, track *segment.TrackInfo, titleDuration time.Duration, index uint32,
@@ -124,8 +127,7 @@ func (p audioPlan) readSegment(
 	}
 	for offset := range samples {
 		sample := &samples[offset]
-		// No encoder writes a frame of only zeros, so it was lost.
-		if len(bytes.TrimRight(sample.Data, "\x00")) == 0 {
+		if isLostFrame(sample.Data) {
 			sample.Data = p.newCodec(audio).buildSilentFrame()
 		}
 		sample.Sample = mp4.NewSample(mp4.SyncSampleFlags, uint32(audio.FrameStep), uint32(len(sample.Data)), 0)

@@ -22,6 +22,8 @@ type videoCodec interface {
 	configure(record []byte) (videoFormat, error)
 	// convertPacket takes the next packet, which ends at endOffset of the source. It fails unless the init segment describes it.
 	convertPacket(packet []byte, endOffset int64) (picture, error)
+	// checkFrame takes each picture of convertPacket in modeChecked. It fails unless that is one frame of the init segment's format.
+	checkFrame(data []byte) error
 }
 
 // videoFormat is the result of videoCodec.configure.
@@ -59,7 +61,7 @@ func (p *videoPlan) newCodec(source *Source) videoCodec {
 	case "vp9":
 		return vp9Codec{plan: p, source: source}
 	case "av1":
-		return av1Codec{plan: p, source: source}
+		return &av1Codec{plan: p, source: source}
 	default:
 		return nil
 	}

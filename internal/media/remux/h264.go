@@ -26,6 +26,12 @@ const (
 	profileHigh     = 100
 )
 
+// definedLevels holds the values of level_idc that browsers accept in a codec string.
+var definedLevels = []uint32{10, 11, 12, 13, 20, 21, 22, 30, 31, 32, 40, 41, 42, 50, 51, maxLevel}
+
+// reservedConstraintFlags must be zero in a codec string.
+const reservedConstraintFlags = 0x03
+
 // zeroFill marks padding, or bytes that a copy or download lost: emulation prevention keeps runs of zeros out of H.264.
 var zeroFill = make([]byte, 16)
 
@@ -100,6 +106,8 @@ func checkSPS(sps *avc.SPS) error {
 		return newRefusal("the H.264 profile is %d, expected Baseline, Main or High", sps.Profile)
 	case sps.Level > maxLevel:
 		return newRefusal("the H.264 level is %g, expected at most %g", float64(sps.Level)/10, maxLevel/10.0)
+	case !slices.Contains(definedLevels, sps.Level) || sps.ProfileCompatibility&reservedConstraintFlags != 0:
+		return newRefusal("browsers refuse the H.264 level or constraint flags of %s", avc.CodecString("avc1", sps))
 	case !sps.FrameMbsOnlyFlag:
 		return newRefusal("the video is interlaced")
 	}
@@ -133,6 +141,8 @@ func (c *h264Codec) convertPacket(packet []byte, endOffset int64) (_ picture, er
 		return picture{}, newRefusal("it is damaged, or needs other H.264 parameter sets")
 	}
 }
+
+func (*h264Codec) checkFrame(data []byte) error { return checkSlices("h264", data) }
 
 // removePadding returns packet itself, unless it has long runs of zeros, or zeros outside its NAL units, which browsers reject.
 func removePadding(packet []byte) (data []byte, isValid bool) {
@@ -176,19 +186,4 @@ func (s *Source) hasDataAt(offset int64) (bool, error) {
 		return false, err
 	}
 	return !bytes.Equal(following, zeroFill), nil
-}
-
-// applyDisplaySPS returns packet, with DisplaySPS instead of each repetition of the source's SPS.
-func (p *videoPlan) applyDisplaySPS(packet []byte) []byte {
-	if p.DisplaySPS == nil {
-		return packet
-	}
-	units := slices.Collect(h264.ListUnits(packet, h264.LengthSize))
-	for index, unit := range units {
-		if bytes.Equal(h264.TrimPadding(unit), p.ParameterSets[0]) {
-			units[index] = p.DisplaySPS
-			packet = h264.JoinUnits(units)
-		}
-	}
-	return packet
 }

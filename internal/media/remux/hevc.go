@@ -48,9 +48,20 @@ func (c hevcCodec) configure(data []byte) (format videoFormat, _ error) {
 	}
 	width, height := sps.ImageSize()
 	format.codec, format.width, format.height = hevc.CodecString("hvc1", sps), int(width), int(height)
-	format.boxes = listDisplayBoxes(
-		findMissingColor(c.video, uint(vui.ColourPrimaries), uint(vui.TransferCharacteristics), uint(vui.MatrixCoefficients)),
-		findPixelAspectRatio(c.video, vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight))
+	color := findMissingColor(c.video, uint(vui.ColourPrimaries), uint(vui.TransferCharacteristics), uint(vui.MatrixCoefficients))
+	aspect := findPixelAspectRatio(c.video, vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight)
+	if format.boxes = listDisplayBoxes(color, aspect); c.plan.Color == nil {
+		color = nil
+	}
+	if statesPixelAspectRatio(c.video, vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight) {
+		aspect = nil
+	}
+	if color != nil || aspect != nil { // Firefox ignores the boxes.
+		if c.plan.DisplaySPS, err = h264.SetHEVCDisplayProperties(spsUnits[0], sps, aspect, color); err != nil {
+			return format, newRefusal("%w", err)
+		}
+		spsUnits = [][]byte{c.plan.DisplaySPS}
+	}
 	format.addTo = func(track *mp4.TrakBox) error {
 		return track.SetHEVCDescriptor("hvc1", vpsUnits, spsUnits, ppsUnits, nil, true)
 	}
@@ -74,3 +85,5 @@ func (c hevcCodec) convertPacket(packet []byte, _ int64) (picture, error) {
 	}
 	return current, nil
 }
+
+func (hevcCodec) checkFrame(data []byte) error { return checkSlices("hevc", data) }

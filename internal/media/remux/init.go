@@ -15,6 +15,8 @@ import (
 const (
 	colorBT709       = 1
 	colorUnspecified = 2
+	colorBT470M      = 4
+	colorBT470BG     = 5
 	colorBT601       = 6
 	// colorSRGB is the highest code that checkPicture admits by name.
 	colorSRGB = 13
@@ -53,6 +55,11 @@ func computeDisplayWidth(video *media.Video) int {
 		return video.Width
 	}
 	return int(math.Round(float64(video.Width) * video.PixelAspectRatio))
+}
+
+// statesPixelAspectRatio reports whether a player that ignores the container gets the ratio of video. 0:0 counts as square.
+func statesPixelAspectRatio(video *media.Video, statedWidth, statedHeight uint) bool {
+	return isSquare(float64(max(statedWidth, 1)) / float64(max(statedHeight, 1)) / video.PixelAspectRatio)
 }
 
 // findPixelAspectRatio returns nil if the container has square pixels, and the bitstream states those or 0:0.
@@ -101,11 +108,14 @@ func describeColor(video *media.Video) *mp4.ColrBox {
 // findMissingColor returns nil if the bitstream describes the colours, or browsers guess the right ones: limited-range BT.709.
 // statedCodes holds its primaries, transfer and matrix, or zeros.
 func findMissingColor(video *media.Video, statedCodes ...uint) *mp4.ColrBox {
-	// Chromium ignores a description that leaves any of its three properties unspecified. ffmpeg treats reserved codes so.
-	isDescribed := slices.Max(statedCodes) > 0 && !slices.Contains(statedCodes, colorUnspecified) &&
-		slices.Max(statedCodes) <= colorSRGB
-	if color := describeColor(video); !isDescribed && (color.MatrixCoefficients != colorBT709 || color.FullRangeFlag) {
+	color := describeColor(video)
+	if !isColorDescribed(statedCodes...) && (color.MatrixCoefficients != colorBT709 || color.FullRangeFlag) {
 		return color
 	}
 	return nil
+}
+
+// isColorDescribed is false if any of statedCodes is unspecified, because Chromium then ignores all. ffmpeg treats reserved codes so.
+func isColorDescribed(statedCodes ...uint) bool {
+	return slices.Max(statedCodes) > 0 && !slices.Contains(statedCodes, colorUnspecified) && slices.Max(statedCodes) <= colorSRGB
 }

@@ -2,6 +2,7 @@ package remux
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -22,10 +23,11 @@ type picture struct {
 // readPictures reads the result of selectSamples, and omits the packets without a picture.
 // It fails unless the first picture is a keyframe, and the init segment describes all.
 func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []picture, err error) {
-	packets, err := p.selectSamples(source, start, end)
+	excerpt, err := p.selectSamples(source, start, end)
 	if err != nil {
 		return nil, err
 	}
+	packets := excerpt.Samples
 	frames, err := source.readFrames(packets)
 	if err != nil {
 		return nil, err
@@ -44,6 +46,9 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 			return nil, fmt.Errorf("%w: the packet at %s is zero-filled", container.ErrOverwritten, instant)
 		}
 		current, err := codec.convertPacket(frames[index][0], packet.Offset+packet.Size)
+		if err == nil && source.mode == modeChecked {
+			err = checkSample(codec, excerpt, packet.Offset, current)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("the packet at %s: %w", instant, err)
 		}
@@ -60,6 +65,26 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 		return pictures, nil
 	}
 	return pictures, checkOrientation(source.Description, pictures)
+}
+
+// checkSample fails unless current, the sample of excerpt at offset, is whole and has the format of the init segment.
+func checkSample(codec videoCodec, excerpt *container.Excerpt, offset int64, current picture) error {
+	switch {
+	case slices.Contains(excerpt.TruncatedOffsets, offset) || slices.Contains(excerpt.OffsetsAfterLoss, offset) && !current.isKeyframe:
+		return newRefusal("a transport packet beside it is lost")
+	case current.isOmitted:
+		return nil
+	default:
+		return codec.checkFrame(current.data)
+	}
+}
+
+// checkSlices is videoCodec.checkFrame for H.264 and HEVC, whose parameter sets convertPacket compares.
+func checkSlices(codec string, packet []byte) error {
+	if !container.IsOnePicture(codec, packet) {
+		return newRefusal("its slices are not those of one whole frame")
+	}
+	return nil
 }
 
 // readFirstVideoPacket returns the keyframe at media time 0.

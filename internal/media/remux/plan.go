@@ -55,6 +55,13 @@ func (l Limits) checkTrack(track *segment.TrackInfo, planErr error) error {
 	return planErr
 }
 
+// hasOnlyDecodedCopies reports whether l.Stored copies the packets of an audio track only into segments that a decoder checks.
+// A frame that a later release refuses is no evidence against those.
+func (l Limits) hasOnlyDecodedCopies(track segment.Track) bool {
+	return l.Stored != nil && l.Stored.FindTrack(track) != nil && l.Stored.FindTrack(track).CopiesPackets &&
+		l.Stored.FindTrack(track.ToCopied()) == nil
+}
+
 // NewPlan decides which tracks of a title are copied. It sets manifest.Original, and
 // segment.TrackInfo.CopiesPackets in manifest.Tracks. It fails only if the source cannot be read.
 func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, error) {
@@ -77,7 +84,7 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 		if encoded.Track.Kind() != segment.KindAudio || source.Description.Video == nil {
 			continue
 		}
-		track, audio, err := planAudio(source, encoded, manifest.Duration)
+		track, audio, err := planAudio(source, encoded, manifest.Duration, limits.hasOnlyDecodedCopies(encoded.Track))
 		if err = limits.checkTrack(&track, err); err != nil {
 			if err := recordRefusal(original, encoded.Track.ToCopied(), err); err != nil {
 				return nil, err

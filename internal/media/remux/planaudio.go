@@ -3,6 +3,7 @@ package remux
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -13,7 +14,10 @@ import (
 )
 
 // planAudio returns the copied form of the encoded track, or the reason that it cannot be copied.
-func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Duration) (segment.TrackInfo, audioPlan, error) {
+// With skipsChecks, that reason is never a frame that an encode can replace.
+func planAudio(
+	source *Source, track segment.TrackInfo, titleDuration time.Duration, skipsChecks bool,
+) (segment.TrackInfo, audioPlan, error) {
 	streams := source.Description.ListAudioTracks()[track.Track.Ordinal()]
 	audio := streams[0]
 	if len(streams) > 1 {
@@ -40,7 +44,8 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 	tolerance := convertToTicks(timestampTolerance, audio.SampleRate)
 	phase := (audio.FramePhase - convertToTicks(source.Description.Origin, audio.SampleRate) + tolerance) % audio.FrameStep
 	plan.Phase = max((phase+audio.FrameStep)%audio.FrameStep-tolerance, 0)
-	if track.PeakBitsPerSecond, err = plan.inspectFrames(source, audio, titleDuration); err != nil {
+	track.PeakBitsPerSecond, err = plan.inspectFrames(source, audio, titleDuration)
+	if err != nil && (!skipsChecks || !errors.Is(err, media.ErrNeedsEncode)) {
 		return track, plan, err
 	}
 	track.Codec, track.BitsPerSecond, track.IsMono = format.codec, track.PeakBitsPerSecond, format.channelCount == 1
@@ -63,13 +68,12 @@ func planAudio(source *Source, track segment.TrackInfo, titleDuration time.Durat
 // inspectFrames estimates the bit rate, or returns the reason that the first frames cannot be copied.
 func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDuration time.Duration) (bitsPerSecond int, _ error) {
 	end, minBitsPerSecond := titleDuration, 0
+	var laterErr error
 	if source.Content.Size() > MaxFullyInspectedBytes {
 		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.
 		if source.IsCached {
 			frames, err := p.newStream(source, audio).ReadUncorrected(0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
-			if err := cmp.Or(err, p.newCodec(audio).checkFrames(frames)); err != nil {
-				return 0, err
-			}
+			laterErr = cmp.Or(err, p.newCodec(audio).checkFrames(frames))
 		}
 	}
 	frames, err := p.readFrames(source, audio, 0, getAudioFrameRate(audio).FindFrameFrom(end)+1, maxDiscontinuityCount, false)
@@ -81,5 +85,5 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 	if index, isMP4 := source.Index.(mp4index.Index); isMP4 {
 		frameBytes, minBitsPerSecond = max(frameBytes, index[audio.Index].PeakSampleBytes), 0
 	}
-	return max(int(8*(frameBytes+sampleOverheadBytes)*audio.SampleRate/audio.FrameStep), minBitsPerSecond), err
+	return max(int(8*(frameBytes+sampleOverheadBytes)*audio.SampleRate/audio.FrameStep), minBitsPerSecond), cmp.Or(laterErr, err)
 }

@@ -46,6 +46,7 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 	if err != nil {
 		return track, err
 	}
+	p.Color = p.selectColor(source)
 	format, err := codec.configure(record)
 	if err := cmp.Or(err, checkPicture(video, format)); err != nil {
 		return track, err

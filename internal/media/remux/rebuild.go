@@ -5,6 +5,7 @@ import (
 
 	"github.com/Eyevinn/mp4ff/avc"
 
+	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -26,6 +27,9 @@ const (
 func (p *Plan) RebuildSegment(
 	source Source, manifest *segment.Manifest, track *segment.TrackInfo, index uint32, isStored func([]byte) bool,
 ) ([]byte, error) {
+	if checking, hasChecks := source.Index.(container.CheckingIndex); hasChecks {
+		source.Index = checking.DisableChecks()
+	}
 	for _, source.mode = range []copyMode{modeUnchecked, modeVerbatim} {
 		rebuilt, err := p.BuildSegment(&source, manifest, track, index)
 		if err == nil && isStored(rebuilt) || err != nil && problem.GetCode(err) != problem.UnsupportedMedia {

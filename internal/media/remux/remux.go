@@ -35,6 +35,8 @@ type Source struct {
 	IsCached bool
 	// MayReadAll tells NewPlan that the source is within the read budget, or that this is an index pass.
 	MayReadAll bool
+	// StoredPlan, if set, gives NewPlan the plan of Limits.Stored, if that has an original.
+	StoredPlan *Plan
 	// VisitPacket, if set, receives each packet of a video segment. isFirst marks the keyframe at its start.
 	VisitPacket func(packet []byte, offset int64, isFirst bool)
 	// mode is set by RebuildSegment.

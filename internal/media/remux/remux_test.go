@@ -55,24 +55,36 @@ var (
 	idrPacket     = []byte{0, 0, 0, 2, 0x65}
 )
 
+// rebuildFixedSegment returns segment 1 of packets that an earlier release has accepted. It requires the same bytes from
+// BuildSegment and RebuildSegment for validPacket.
+func rebuildFixedSegment(t *testing.T, plan Plan, track *segment.TrackInfo, packet, validPacket []byte, milliseconds ...int64) []byte {
+	rebuildFrom := func(packet []byte) []byte {
+		rebuilt, err := plan.RebuildSegment(*newFixedSource(packet, milliseconds...), fixedManifest, track, 1, func([]byte) bool { return true })
+		require.NoError(t, err)
+		return rebuilt
+	}
+	built, err := plan.BuildSegment(newFixedSource(validPacket, milliseconds...), fixedManifest, track, 1)
+	require.NoError(t, err)
+	require.Equal(t, rebuildFrom(validPacket), built)
+	return rebuildFrom(packet)
+}
+
 // Stores hold only the digests of such segments. A change that fails this test makes them unplayable.
 func TestSegmentBytesNeverChange(t *testing.T) {
-	video, err := fixedPlan.BuildSegment(newFixedSource(idrPacket, 2002, 2135, 2069, 2035, 2102, 2250), fixedManifest, fixedTrack, 1)
-	require.NoError(t, err)
+	wholeFrame := []byte{0, 0, 0, 3, 0x65, 0x88}
+	video := rebuildFixedSegment(t, fixedPlan, fixedTrack, idrPacket, wholeFrame, 2002, 2135, 2069, 2035, 2102, 2250)
 	require.Equal(t, "dd39ccc0382edb0cd8e6cf13a32d518712bf94ae4cb9d467bea94b317bdbda7d", segment.ComputeDigest(video).String())
 
 	rescaledPlan := fixedPlan
 	rescaledPlan.Video.Timescale = 10020
-	rescaled, err := rescaledPlan.BuildSegment(newFixedSource(idrPacket, 2002, 2135, 2069, 2250), fixedManifest, fixedTrack, 1)
-	require.NoError(t, err)
+	rescaled := rebuildFixedSegment(t, rescaledPlan, fixedTrack, idrPacket, wholeFrame, 2002, 2135, 2069, 2250)
 	require.Equal(t, "19328fb70aa7ade264304a80f1e13a5e08d088104780d5047bf0a4da67a6b567", segment.ComputeDigest(rescaled).String())
 
 	track := &segment.TrackInfo{
 		Track:     segment.NewTrack(segment.KindAudio, 0).ToCopied(),
 		FrameRate: segment.FrameRate{Frames: 44100, Seconds: media.AACFrameSamples},
 	}
-	audio, err := fixedPlan.BuildSegment(newFixedSource([]byte{0x21}, 1997, 2020, 2044, 2113), fixedManifest, track, 1)
-	require.NoError(t, err)
+	audio := rebuildFixedSegment(t, fixedPlan, track, []byte{0x21}, audioframes.BuildSilentFrame(2), 1997, 2020, 2044, 2113)
 	require.Equal(t, "c8fb0a2eefc3fac63f94d3651c74f60cb17fede9fc6cedb3b97abf7d2e3720ef", segment.ComputeDigest(audio).String())
 
 	track = &segment.TrackInfo{FrameRate: segment.FrameRate{Frames: 3, Seconds: 1}, Starts: segment.StartTimes{0, time.Second}}
@@ -106,7 +118,9 @@ func FuzzPacketsAndConfigurations(f *testing.F) {
 				_, _ = plan.buildInit(source.Description.Video, format)
 			}
 			_, packetErr := plan.newCodec(source).convertPacket(data, 0)
-			errs = append(errs, err, packetErr)
+			errs = append(errs, err, packetErr, plan.newCodec(source).checkFrame(data))
+			plan.Color = &statedColor{Primaries: colorBT709, Transfer: colorBT709, Matrix: colorBT601}
+			plan.applyDisplayProperties(picture{data: data, isKeyframe: true})
 		}
 		opus := (&audioPlan{Codec: "opus"}).newCodec(&media.Audio{SampleRate: opusSampleRate, FrameStep: opusFrameSamples})
 		_, opusErr := opus.configure(data)

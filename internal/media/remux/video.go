@@ -34,6 +34,8 @@ type videoPlan struct {
 	Profile string `json:",omitempty"`
 	// DisplaySPS, if set, replaces that SPS in the init segment and in packets.
 	DisplaySPS []byte `json:",omitempty"`
+	// Color, if set, is written into each header of HEVC, VP9 or AV1 that describes no colours.
+	Color *statedColor `json:",omitempty"`
 }
 
 // convertTime returns the tick of a media time. It removes the rounding error of a time on the frame grid.
@@ -64,7 +66,7 @@ func (p *videoPlan) findEnd(source *Source) int64 {
 }
 
 // selectSamples returns the packets from the keyframe at tick start to the last one before tick end, with their PTS in ticks.
-func (p *videoPlan) selectSamples(source *Source, start, end int64) ([]container.Sample, error) {
+func (p *videoPlan) selectSamples(source *Source, start, end int64) (*container.Excerpt, error) {
 	excerpt, err := source.findExcerpt(&source.Description.Video.Stream, segment.KindVideo,
 		convertFromVideoTicks(start)+2*timestampTolerance, convertFromVideoTicks(end)+2*timestampTolerance)
 	if err != nil {
@@ -85,7 +87,8 @@ func (p *videoPlan) selectSamples(source *Source, start, end int64) ([]container
 		return nil, newRefusal("the frames from %s to %s refer to frames outside that time",
 			convertFromVideoTicks(start), convertFromVideoTicks(end))
 	}
-	return samples, nil
+	excerpt.Samples = samples
+	return excerpt, nil
 }
 
 // findBounds returns the ticks at which the segment at index starts and ends.
@@ -118,7 +121,7 @@ func (p *videoPlan) buildSamples(pictures []picture, start, end int64, mode copy
 	samples := make([]mp4.FullSample, len(pictures))
 	decodeTimes := computeDecodeTimes(pictures, p.convertToSegmentTicks(end), delayTicks, mode)
 	for index, current := range pictures {
-		current.data = p.applyDisplaySPS(current.data)
+		current.data = p.applyDisplayProperties(current)
 		flags, decodeTime := mp4.NonSyncSampleFlags, decodeTimes[index]
 		if current.isKeyframe {
 			flags = mp4.SyncSampleFlags

@@ -2,12 +2,15 @@ package remux
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/Eyevinn/mp4ff/vp9"
+
+	"github.com/dimora/playhead/internal/media/container"
 )
 
-// vp9Codec implements videoCodec. Each keyframe states the whole format, and players follow a change of the size.
+// vp9Codec implements videoCodec. Each keyframe states the whole format.
 type vp9Codec struct {
 	plan   *videoPlan
 	source *Source
@@ -58,4 +61,34 @@ func (c vp9Codec) convertPacket(packet []byte, _ int64) (picture, error) {
 		err = c.plan.checkProfile(describeVP9Profile(header))
 	}
 	return picture{data: packet, isKeyframe: header.KeyFrame}, err
+}
+
+func (c vp9Codec) checkFrame(data []byte) error {
+	video := c.source.Description.Video
+	for _, frame := range container.SplitVP9Superframe(data) {
+		width, height := container.ParseVP9InterFrameSize(frame)
+		if header, err := vp9.ParseFrameHeader(frame); err == nil && header.KeyFrame {
+			width, height = int(header.Width), int(header.Height)
+			primaries, transfer, matrix := header.CICP()
+			if err := checkColor(video, statedColor{primaries, transfer, matrix, header.ColorRange}); err != nil {
+				return err
+			}
+		}
+		if err := checkShape(video, width, height); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setVP9Color returns a keyframe of profile 0 or 2, with the matrix of color if it states none.
+func setVP9Color(keyframe []byte, color *statedColor) []byte {
+	const colorSpaceOffset, colorSpaceShift = 4, 5
+	header, err := vp9.ParseFrameHeader(keyframe)
+	if err != nil || header.ColorSpace != vp9.CSUnknown || color.Matrix != colorBT601 {
+		return keyframe
+	}
+	keyframe = slices.Clone(keyframe)
+	keyframe[colorSpaceOffset] |= vp9.CSSMPTE170 << (colorSpaceShift - header.Profile/2) // Profile 2 states the bit depth first.
+	return keyframe
 }

@@ -23,12 +23,11 @@ import (
 
 // TryInputs implements transcode.Job.TryInputs. It first pipes the needed packets, and then lets ffmpeg seek.
 func (r *Reader) TryInputs(ctx context.Context, timeRange media.TimeRange, attempt func(input.Input) error) error {
-	repaired, err := r.RepairAudio(ctx, timeRange)
+	repaired, err := r.RepairAudio(timeRange)
 	if err != nil {
 		return err // The other inputs would replace the frames that need a repair with silence.
 	} else if repaired != nil {
-		in, _ := repaired.buildInput()
-		if err = attempt(in); !IsDecodingFailure(err) {
+		if err = attempt(repaired.buildInput()); !IsDecodingFailure(err) {
 			return err
 		}
 	}

@@ -31,8 +31,6 @@ type Reader struct {
 	Logger     *slog.Logger
 	// Runner is set by AdaptToRunner.
 	Runner *process.Runner
-	// HasAudioDecoderFailed makes TryInputs decode AAC frames to find their channels.
-	HasAudioDecoderFailed bool
 	// flvFile is the file of Source, if that is FLV.
 	flvFile *UnreadRecorder
 	// Repairer is required by TryInputs.

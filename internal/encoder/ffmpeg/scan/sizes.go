@@ -1,11 +1,8 @@
 package scan
 
 import (
-	"bytes"
 	"strconv"
 	"time"
-
-	"github.com/Eyevinn/mp4ff/bits"
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
@@ -65,26 +62,8 @@ func (s *scanner) addSizeVisitor() *sizeVisitor {
 	return v
 }
 
-// addVP9Frame parses the uncompressed header of an inter frame (section 6.2 of the VP9 specification).
 func (v *sizeVisitor) addVP9Frame(data []byte) {
-	const frameMarker, referenceCount = 2, 3
-	if len(data) < container.SliceHeadBytes/2 || data[0]>>6 != frameMarker {
-		return
-	}
-	reader := bits.NewReader(bytes.NewReader(data))
-	if reader.Read(4)&3 == 3 { // The profile.
-		reader.Read(1)
-	}
-	showsExisting, isInter, isShown, isResilient := reader.ReadFlag(), reader.ReadFlag(), reader.ReadFlag(), reader.ReadFlag()
-	if showsExisting || !isInter || !isShown && reader.ReadFlag() { // The last flag is intra_only.
-		return
-	} else if !isResilient {
-		reader.Read(2)
-	}
-	if reader.Read(8 + 4*referenceCount); reader.Read(referenceCount) != 0 { // The size is that of a reference.
-		return
-	}
-	if width, height := int(reader.Read(16))+1, int(reader.Read(16))+1; width*height > v.largest.Width*v.largest.Height {
+	if width, height := container.ParseVP9InterFrameSize(data); width*height > v.largest.Width*v.largest.Height {
 		v.largest = media.FrameFormat{
 			Width: width, Height: height, ColorSpace: "unknown", ColorPrimaries: "unknown", ColorTransfer: "unknown",
 		}

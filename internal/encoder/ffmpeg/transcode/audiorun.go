@@ -18,9 +18,6 @@ import (
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
 
-// ErrUndecodedAudio is the error of Job.RejectsUndecodedAudio.
-var ErrUndecodedAudio = errors.New("the decoder has rejected an audio frame")
-
 // harmlessWarning matches the messages that say nothing about the samples.
 var harmlessWarning = regexp.MustCompile(`^(Guessed Channel Layout|Thread message queue blocking|Codec AVOption)`)
 
@@ -38,12 +35,9 @@ type audioRun struct {
 // what it cannot decode, and before it encodes the output of a restarted filter graph. From
 // then on, segments wait for the checks of the exit status and the packet count.
 func (r *audioRun) encodePackets(ctx context.Context, command process.Command, filter string) error {
-	var hasWarning, hasRejectedFrame atomic.Bool
+	var hasWarning atomic.Bool
 	r.packets = nil
-	command.VisitLogLine = func(line string) {
-		hasWarning.CompareAndSwap(false, !harmlessWarning.MatchString(line))
-		hasRejectedFrame.CompareAndSwap(false, damageMessage.MatchString(line))
-	}
+	command.VisitLogLine = func(line string) { hasWarning.CompareAndSwap(false, !harmlessWarning.MatchString(line)) }
 	err := r.Runner.Run(ctx, r.buildEncodeCommand(command, filter, nil), func(output io.Reader) error {
 		for reader := flv.NewReader(output); ; {
 			packet, err := reader.ReadPacket()
@@ -63,9 +57,7 @@ func (r *audioRun) encodePackets(ctx context.Context, command process.Command, f
 			}
 		}
 	})
-	if r.RejectsUndecodedAudio && hasRejectedFrame.Load() && ctx.Err() == nil {
-		return ErrUndecodedAudio
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if expected := r.computeFirstFrame(r.Segments.End) + postRollPacketCount - r.firstPacket; int64(len(r.packets)) != expected {

@@ -35,8 +35,6 @@ type Job struct {
 	Headers   *HeaderCache
 	// PrefersQuality rules out resident.Video.RateControl, SkipsDeblocking and OutputSize.
 	PrefersQuality bool
-	// RejectsUndecodedAudio makes an audio frame that the decoder rejects fail with ErrUndecodedAudio, instead of being silent.
-	RejectsUndecodedAudio bool
 	// LadderVideo, if set, is the video to which the renditions were fitted. A frame that exceeds them fails with
 	// encoder.ErrNeedsFullProbe.
 	LadderVideo *media.Video

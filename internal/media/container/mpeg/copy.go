@@ -24,6 +24,17 @@ type CopyIndex struct {
 	Layout      Layout
 	Description *media.Description
 	Content     *io.SectionReader
+
+	isUnchecked bool
+}
+
+// counterMask selects the continuity counter from the fourth byte of a transport packet.
+const counterMask = 0x0F
+
+// DisableChecks implements container.CheckingIndex.
+func (i CopyIndex) DisableChecks() container.CopyIndex {
+	i.isUnchecked = true
+	return i
 }
 
 // HasStream implements container.CopyIndex.
@@ -59,21 +70,29 @@ func (i CopyIndex) FindExcerpt(
 	}
 	selection := container.Selection{Start: timescale.ConvertToTicks(timeRange.Start), End: timescale.ConvertToTicks(timeRange.End)}
 	isAudio := timeRange.Kind == segment.KindAudio
-	err = i.scanSamples(reader, intervals.Offset, timeRange.Stream.ID, func(sample container.Sample) bool {
+	excerpt := &container.Excerpt{Timescale: timescale}
+	err = i.scanSamples(reader, intervals.Offset, timeRange.Stream.ID, excerpt, func(sample container.Sample) bool {
 		sample.IsKeyframe = isAudio || sample.Offset == intervals.Offset
 		return selection.AddSample(sample) && (!isAudio || sample.PTS <= selection.End)
 	})
-	return &container.Excerpt{Samples: selection.GetSamples(), Timescale: timescale}, err
+	excerpt.Samples = selection.GetSamples()
+	return excerpt, err
 }
 
 // scanSamples calls visit for the samples of the stream with pid from the seek point at offset on, until it returns false.
-func (i CopyIndex) scanSamples(reader *container.Reader, offset, pid int64, visit func(container.Sample) bool) error {
+// It adds their losses to excerpt.
+func (i CopyIndex) scanSamples(
+	reader *container.Reader, offset, pid int64, excerpt *container.Excerpt, visit func(container.Sample) bool,
+) error {
 	data, err := reader.ReadAtMost(offset, int64(syncPacketCount*slices.Max(packetSizes)))
 	if err != nil {
 		return err
 	}
 	_, packetSize := findTransportPacket(data, min(len(data), 1))
 	var sample container.Sample
+	// These describe the previous packet of the stream. Stuffing marks the end of a PES packet.
+	var counter byte
+	var hasStuffing bool
 	for ; offset+transportPacketBytes <= reader.Size(); offset += int64(packetSize) {
 		packet, err := reader.ReadRange(offset, transportPacketBytes)
 		switch {
@@ -87,12 +106,18 @@ func (i CopyIndex) scanSamples(reader *container.Reader, offset, pid int64, visi
 			var head [maxHeaderBytes]byte
 			copy(head[:], packet[min(findPayloadOffset(packet), len(packet)):])
 			if fields := findTimestampFields(head[:]); fields != nil {
+				if sample.Size > 0 && (packet[3]-counter)&counterMask != 1 && !isDiscontinuity(packet) {
+					if excerpt.OffsetsAfterLoss = append(excerpt.OffsetsAfterLoss, offset); !hasStuffing {
+						excerpt.TruncatedOffsets = append(excerpt.TruncatedOffsets, sample.Offset)
+					}
+				}
 				if sample.Size > 0 && !visit(sample) {
 					return nil
 				}
 				sample = container.Sample{Offset: offset, PTS: i.Layout.convertTicks(i.Description, offset, parseTimestamp(fields))}
 			}
 		}
+		counter, hasStuffing = packet[3], isStuffed(packet)
 		sample.Size = offset + transportPacketBytes - sample.Offset
 	}
 	if sample.Size > 0 {
@@ -101,9 +126,28 @@ func (i CopyIndex) scanSamples(reader *container.Reader, offset, pid int64, visi
 	return nil
 }
 
+// parseAdaptationField returns the adaptation field of a transport packet, without its length. It can be empty.
+func parseAdaptationField(packet []byte) (field []byte, isPresent bool) {
+	const lengthOffset = 4
+	end := min(findPayloadOffset(packet), len(packet))
+	return packet[min(lengthOffset+1, end):end], end > lengthOffset
+}
+
+func isDiscontinuity(packet []byte) bool {
+	field, _ := parseAdaptationField(packet)
+	return len(field) > 0 && field[0]&0x80 != 0
+}
+
+// isStuffed reports whether an adaptation field only fills the packet, or has more bytes than its flags and a PCR.
+func isStuffed(packet []byte) bool {
+	const pcrBytes = 6
+	field, isPresent := parseAdaptationField(packet)
+	return isPresent && (len(field) == 0 || field[0] == 0 || len(field) > 1+pcrBytes)
+}
+
 // joinPayloads returns the bytes of the elementary stream in a sample. It fails if a transport packet is damaged or lost.
 func joinPayloads(sample []byte) (data []byte, _ error) {
-	const errorFlag, counterMask = 0x80, 0x0F
+	const errorFlag = 0x80
 	sizeIndex := slices.IndexFunc(packetSizes, func(size int) bool {
 		return (len(sample)-transportPacketBytes)%size == 0 && (len(sample) <= size || sample[size] == transportSyncByte)
 	})
@@ -133,6 +177,9 @@ func (i CopyIndex) SplitFrames(sample []byte) (frames [][]byte, _ error) {
 	if err != nil {
 		return nil, err
 	} else if parsePID(sample) == i.Description.Video.ID {
+		if !i.isUnchecked && len(h264.TrimPadding(data)) > 0 && bytes.TrimLeft(data, "\x00")[0] != 1 {
+			return nil, fmt.Errorf("%w: a PES packet with a timestamp starts within a NAL unit", container.ErrUnsupported)
+		}
 		for unit := range (container.PacketFormat{}).ListUnits(data) {
 			if unit = h264.TrimPadding(unit); len(unit) > 0 {
 				frames = append(frames, unit)
@@ -144,11 +191,21 @@ func (i CopyIndex) SplitFrames(sample []byte) (frames [][]byte, _ error) {
 		header, offset, err := aac.DecodeADTSHeader(bytes.NewReader(data))
 		if err != nil || offset > 0 || int(header.HeaderLength)+int(header.PayloadLength) > len(data) {
 			return nil, fmt.Errorf("%w: a PES packet does not hold whole ADTS frames", container.ErrUnsupported)
+		} else if !i.isUnchecked && !i.matchesStream(header, parsePID(sample)) {
+			return nil, fmt.Errorf("%w: the AAC changes to object type %d at %d Hz",
+				container.ErrUnsupported, header.ObjectType, header.Frequency())
 		}
 		data = data[header.HeaderLength:]
 		frames, data = append(frames, data[:header.PayloadLength]), data[header.PayloadLength:]
 	}
 	return frames, nil
+}
+
+// matchesStream reports whether header states AAC-LC at the sample rate of the audio with pid. Its channels are often wrong.
+func (i CopyIndex) matchesStream(header *aac.ADTSHeader, pid int64) bool {
+	return header.ObjectType == aac.AAClc && slices.ContainsFunc(i.Description.Audio, func(audio *media.Audio) bool {
+		return audio.ID == pid && audio.SampleRate == int64(header.Frequency())
+	})
 }
 
 // ReadCodecConfiguration implements container.CopyIndex.
