@@ -63,6 +63,13 @@ func (g audioGroup) getCodec() string {
 	return g.tracks[0].Codec
 }
 
+// hasOneChannelCount is false if Shaka could play another track than the default, because it prefers the first one in stereo.
+func (g audioGroup) hasOneChannelCount() bool {
+	return !slices.ContainsFunc(g.tracks, func(track Alternative) bool {
+		return track.SurroundChannelCount != g.tracks[0].SurroundChannelCount
+	})
+}
+
 // listAudioGroups returns the group that every player decodes. If the original is among
 // variants, and has other copied audio with one codec, a group with those copies precedes it.
 func listAudioGroups(manifest *segment.Manifest, variants []segment.TrackInfo) []audioGroup {
@@ -103,6 +110,8 @@ func rankTrack(track *segment.TrackInfo) int {
 func writeGroup(output io.Writer, mediaType, groupID string, tracks []Alternative, formatURI func(segment.Track) string) string {
 	isSelectorUsed := map[string]bool{}
 	hasDefault := false
+	// Players would prefer any stereo track to one that is declared as mono, including its own fallback.
+	isMono := !slices.ContainsFunc(tracks, func(track Alternative) bool { return !track.IsMono || track.NeedsFallback() })
 	for _, track := range tracks {
 		selector := formatSelector(&track.TrackInfo)
 		fmt.Fprintf(output, `#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",NAME="%s"%s`, mediaType, groupID, track.Name, selector)
@@ -116,7 +125,7 @@ func writeGroup(output io.Writer, mediaType, groupID string, tracks []Alternativ
 			fmt.Fprint(output, ",AUTOSELECT=YES")
 			isSelectorUsed[selector] = true
 		}
-		if track.IsMono && !track.NeedsFallback() { // Players would prefer its stereo fallback.
+		if isMono {
 			fmt.Fprint(output, `,CHANNELS="1"`)
 		} else if track.Track.Kind() == segment.KindAudio {
 			fmt.Fprintf(output, `,CHANNELS="%d"`, cmp.Or(track.SurroundChannelCount, 2))

@@ -3,6 +3,7 @@ package playlist
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,6 +112,30 @@ func TestCodecThatSomePlayersLackIsListedWithEveryFallback(t *testing.T) {
 	require.Equal(t, "audio-0 360p+mp4a 720p+mp4a", listStreams(t, manifest, SelectDefault, Bounds{}))
 	manifest.Tracks = append(manifest.Tracks, newAudio(2, ""))
 	require.Equal(t, "audio-0 audio-2 original+mp4a", listStreams(t, manifest, SelectOriginal, Bounds{}), "a group has one codec")
+}
+
+func TestNoAudioTrackIsDeclaredCloserToStereoThanTheDefault(t *testing.T) {
+	for _, channelCounts := range [][2]int{{6, 2}, {6, 1}, {1, 2}, {1, 6}, {2, 6}, {6, 6}, {1, 1}} {
+		manifest := newLadderManifest()
+		manifest.Duration = 2 * time.Second
+		for ordinal, count := range channelCounts {
+			audio := newAudio(uint8(2*ordinal), "en")
+			audio.IsDefault, manifest.Tracks = ordinal == 0, append(manifest.Tracks, audio)
+			if audio.Track, audio.IsMono = audio.Track.ToCopied(), count == 1; count > 2 {
+				audio.SurroundChannelCount = count
+			}
+			manifest.Original.Tracks = append(manifest.Original.Tracks, audio)
+		}
+		var output strings.Builder
+		require.NoError(t, WriteMultivariant(&output, manifest, SelectDefault, Bounds{}, 0, 0, ""))
+		matches := regexp.MustCompile(`CHANNELS="(\d)",URI="[^"]*audio-(\d)`).FindAllStringSubmatch(output.String(), -1)
+		for group := range slices.Chunk(matches, 2) {
+			require.Equal(t, "0", group[0][2])
+			require.Equal(t, group[0][1], group[1][1], "%v: %s", channelCounts, &output)
+		}
+		require.Equal(t, channelCounts == [2]int{6, 6}, len(matches) == 4)
+		require.Equal(t, channelCounts == [2]int{1, 1}, matches[0][1] == "1")
+	}
 }
 
 func TestOriginalWithAHighPeakKeepsTheRenditionsBelowIt(t *testing.T) {

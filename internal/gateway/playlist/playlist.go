@@ -61,7 +61,7 @@ func WriteMultivariant(
 	audioGroups := listAudioGroups(manifest, variants)
 	if bounds.DecodesCopiedAudio || bounds.CannotAdapt && selection == SelectOriginal {
 		audioGroups = audioGroups[:1]
-	} else if bounds.CannotAdapt {
+	} else if bounds.CannotAdapt || !audioGroups[0].hasOneChannelCount() {
 		audioGroups = audioGroups[len(audioGroups)-1:]
 	}
 	// The groups declare the same bit rates, so that a player takes the first one that it can decode.
