@@ -99,9 +99,6 @@ func TestOriginalWithChangesMatchesSequentialDecode(t *testing.T) {
 					title.seekBackwardsUntilFullProbe(t)
 				}
 				expected := decodeFrameNumbers(t, title.encodeRandomly(t, random, segment.Track360p))
-				if title.Manifest.Tracks[0].FrameRate != rate {
-					expected = slices.Compact(expected) // Samples without a picture have raised the frame rate.
-				}
 				require.Len(t, expected, mediatest.GOPCount*clip.GOPFrames)
 				for index, number := range expected {
 					require.Equal(t, index, number)

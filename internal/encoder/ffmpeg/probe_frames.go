@@ -39,7 +39,9 @@ func (p *titleProbe) fitFrameGrid(ctx context.Context) (err error) {
 		video.FrameTimes = video.LastPacketTimes // With pulldown, the last frame can be due after the end.
 	}
 	video.FrameTimes = framegrid.SelectFrameTimes(description, video.FrameTimes)
-	if isLarge && description.Format != media.FormatMPEGPS {
+	if err := p.omitSlicelessTimes(); err != nil {
+		return err
+	} else if isLarge && description.Format != media.FormatMPEGPS {
 		probe.MultiplyFrameRate(video)
 	}
 	framegrid.Fit(video, description.Origin, isLarge)

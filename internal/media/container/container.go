@@ -132,6 +132,8 @@ type Excerpt struct {
 	// In a transport stream, packets are missing before the samples at OffsetsAfterLoss, and can be so at the end of those
 	// at TruncatedOffsets.
 	OffsetsAfterLoss, TruncatedOffsets []int64
+	// SlicelessOffsets is set by MarkSlicelessSamples.
+	SlicelessOffsets []int64
 	// HasOutlier means that the search has replaced the timestamp of a packet: see OutlierRepair.
 	HasOutlier bool
 	// PayloadOffset is the number of bytes of container framing at the start of each sample.

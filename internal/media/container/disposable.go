@@ -16,9 +16,9 @@ const samplingTolerance = 3 * time.Microsecond
 
 // findHiddenSamples returns the set of the PTS whose frames are replaced by a later one before timeRange shows them.
 func (e *Excerpt) findHiddenSamples(timeRange media.TimeRange) map[int64]bool {
-	times := make([]int64, len(e.Samples))
-	for index, sample := range e.Samples {
-		times[index] = sample.PTS
+	times := make([]int64, 0, len(e.Samples))
+	for _, sample := range e.OmitSlicelessSamples(e.Samples) {
+		times = append(times, sample.PTS)
 	}
 	slices.Sort(times)
 	times = slices.Compact(times)

@@ -45,3 +45,13 @@ func mergeCloseTimes(times []time.Duration, maxDistance time.Duration) (merged [
 	}
 	return merged
 }
+
+// ListIntervals returns the distances between the ascending times, in ascending order.
+func ListIntervals(times []time.Duration) []time.Duration {
+	intervals := make([]time.Duration, max(len(times)-1, 0))
+	for index := range intervals {
+		intervals[index] = times[index+1] - times[index]
+	}
+	slices.Sort(intervals)
+	return intervals
+}

@@ -32,7 +32,7 @@ var CopyableChanges = map[string]Change{
 	}),
 	"sei_samples": func(_ testing.TB, clip *Clip, start, end int) {
 		for index := end*clip.GOPFrames - 1; index >= start*clip.GOPFrames; index -= clip.GOPFrames - 1 {
-			clip.insertSample(index, [][]byte{[]byte("\x06\x05\x11playhead-test-sei\x80")})
+			clip.InsertSEISample(index, 4)
 		}
 	},
 }
@@ -99,10 +99,10 @@ func (c *Clip) insertParameterSets(origin *Clip, start, end int) {
 	}
 }
 
-// insertSample adds a sample that follows the one at index by a quarter of its duration.
-func (c *Clip) insertSample(index int, units [][]byte) {
-	inserted := c.samples[index]
-	c.samples[index].Dur /= 4
+// InsertSEISample adds a sample without a slice that follows the one at index by its duration over divisor.
+func (c *Clip) InsertSEISample(index int, divisor float64) {
+	inserted, units := c.samples[index], [][]byte{[]byte("\x06\x05\x11playhead-test-sei\x80")}
+	c.samples[index].Dur = uint32(float64(inserted.Dur) / divisor)
 	inserted.Dur, inserted.Flags, inserted.Data = inserted.Dur-c.samples[index].Dur, mp4.NonSyncSampleFlags, h264.JoinUnits(units)
 	c.samples = slices.Insert(c.samples, index+1, inserted)
 }

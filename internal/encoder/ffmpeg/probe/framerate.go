@@ -59,7 +59,7 @@ func chooseFrameRate(base, average ratio) (segment.FrameRate, time.Duration) {
 func findNominalFrameRate(base, average ratio) ratio {
 	isPlausible := base.getValue() > 0 && base.getValue() <= maxNominalFrameRate
 	measureError := func(rate ratio) float64 { return math.Abs(average.getValue()/rate.getValue() - 1) }
-	nearest := slices.MinFunc(standardFrameRates, func(a, b ratio) int { return cmp.Compare(measureError(a), measureError(b)) })
+	nearest := findNearestStandardRate(average.getValue())
 	switch {
 	case isPlausible && (average.getValue() == 0 || measureError(base) < 0.01):
 		return base
@@ -72,8 +72,41 @@ func findNominalFrameRate(base, average ratio) ratio {
 	}
 }
 
+func findNearestStandardRate(rate float64) ratio {
+	return slices.MinFunc(standardFrameRates, func(a, b ratio) int {
+		return cmp.Compare(math.Abs(rate/a.getValue()-1), math.Abs(rate/b.getValue()-1))
+	})
+}
+
 func setFrameRate(video *media.Video, rate ratio) {
 	video.FrameRate, video.SourceFrameDuration = chooseFrameRate(rate, rate)
+}
+
+// AdoptEvenFrameRate gives video the rate of its FrameTimes, if most are evenly spaced and contradict the nominal rate.
+func AdoptEvenFrameRate(video *media.Video) {
+	const denominator, maxRateError = 1000, 0.0005
+	intervals := framegrid.ListIntervals(video.FrameTimes)
+	video.StartsFast = framegrid.IsFast(intervals)
+	var total, count time.Duration
+	for _, interval := range intervals {
+		if (interval - intervals[len(intervals)/2]).Abs() <= media.TimestampPrecision {
+			total, count = total+interval, count+1
+		}
+	}
+	if 4*int(count) <= 3*len(intervals) || total <= 0 {
+		return
+	}
+	measured := float64(count) / total.Seconds()
+	isExact := func(rate float64) bool {
+		return math.Abs(rate/measured-1) <= max(maxRateError, float64(media.TimestampPrecision)/float64(total))
+	}
+	rate := ratio{int64(math.Round(measured * denominator)), denominator}
+	if nearest := findNearestStandardRate(measured); isExact(nearest.getValue()) {
+		rate = nearest
+	}
+	if !isExact(1 / video.SourceFrameDuration.Seconds()) {
+		setFrameRate(video, rate)
+	}
 }
 
 // mayExceedFrameRate reports whether the header or the first packets give reason to sample the timestamps of a large source.

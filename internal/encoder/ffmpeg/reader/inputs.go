@@ -235,12 +235,13 @@ func (r *Reader) buildVideoInput(
 		isDisposable = container.NewHEVCDisposalCheck(configuration)
 	}
 	format := container.InferPacketFormat(r.Data.Description)
+	excerpt.MarkSlicelessSamples(reader, format, video.SourceFrameDuration)
 	in := input.NewExcerptInput(excerpt, reader, timeRange, func(payload []byte) bool {
 		return isDisposable(payload) && !format.HasOrientationMessage(payload)
 	})
 	in.HasConstantFormat, in.OmitsHEVCPictures = isConstant, omitsHEVCPictures
 	if video.HasSampledTimes {
-		for _, sample := range slices.Concat(excerpt.Samples, excerpt.FollowingSamples) {
+		for _, sample := range excerpt.OmitSlicelessSamples(slices.Concat(excerpt.Samples, excerpt.FollowingSamples)) {
 			in.FrameTimes = append(in.FrameTimes, excerpt.Timescale.ConvertToDuration(sample.PTS))
 		}
 		in.FrameTimes = framegrid.SelectFrameTimes(r.Data.Description, in.FrameTimes)
