@@ -70,6 +70,23 @@ func TestAudioFollowsAChangeOfTheSampleRate(t *testing.T) {
 	}
 }
 
+func TestUnattenuatedAudioFollowsAChangeOfItsFormat(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ extension, codec, change string }{
+		{"ts", "ac3", "-ac 2"}, {"mkv", "aac", "-ac 2"}, {"ts", "eac3", "-ac 2 -ar 32000"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			options := "-vn -c:a " + test.codec + " "
+			title := probeTitle(t, concatenateParts(t, test.extension,
+				recordingPart{0, 5, options + "-af pan=5.1|FL=c0|FR=c0"}.generateSource(t, "ts"),
+				recordingPart{5, 7, options + test.change}.generateSource(t, "ts")))
+			require.Contains(t, string(title.Manifest.EncoderData), `"IsLimited":true`)
+			title.checkTones(t, 5)
+		})
+	}
+}
+
 // The gap multiplies the timestamp by about 48000/44100.
 func TestGapInMPEGAudioIsNoChangeOfTheSampleRate(t *testing.T) {
 	t.Parallel()

@@ -40,17 +40,22 @@ func buildPanFilter(audio *media.Audio) string {
 func (j *Job) mixStreams(ctx context.Context, spans []audioSpan) ([]float32, error) {
 	sum := make([]float32, 2*(spans[0].outputEnd-spans[0].outputStart))
 	samples := make([]float32, len(sum))
+	readSamples := func(command process.Command, filter string) ([]byte, error) {
+		return j.Runner.ReadOutput(ctx, j.buildCommand(command, filter, []string{"-f", "f32le"}), binary.Size(samples))
+	}
 	for _, span := range spans {
 		err := span.tryAudioInputs(ctx, func(in input.Input) error {
-			command := j.buildCommand(in.Command, span.buildFilter(in), []string{"-f", "f32le"})
-			output, err := j.Runner.ReadOutput(ctx, command, binary.Size(samples))
+			output, err := readSamples(in.Command, span.buildFilter(in))
+			if len(output) > binary.Size(samples) { // Each restart of the filter graph yields the span again.
+				output, err = readSamples(j.decodeSeparately(ctx, span, in), span.buildResamplingFilter())
+			}
 			if err != nil {
 				return err
-			}
-			if _, err := binary.Decode(output, binary.LittleEndian, samples); err != nil {
+			} else if len(output) != binary.Size(samples) {
 				return fmt.Errorf("%w: %d bytes of audio, expected %d", ErrWrongFrames, len(output), binary.Size(samples))
 			}
-			return nil
+			_, err = binary.Decode(output, binary.LittleEndian, samples)
+			return err
 		})
 		if err != nil {
 			return nil, err
