@@ -48,7 +48,7 @@ func TestOriginalKeepsTheFormatOfItsInitSegment(t *testing.T) {
 	}
 }
 
-// listBitstreamFormats returns the aspect ratio and the matrix of the first frame of the original, without the boxes that state them.
+// listBitstreamFormats returns the aspect ratio and the matrix of the original's first frame, without its container.
 func (title *testTitle) listBitstreamFormats(t *testing.T) []string {
 	track := slices.Concat(title.remuxTrack(t, segment.TrackOriginal)...)
 	extension := map[bool]string{true: "hevc", false: "ivf"}[strings.HasPrefix(title.Manifest.Original.Tracks[0].Codec, "hvc1")]
@@ -181,7 +181,8 @@ func (title *testTitle) requireRefusedAudio(t *testing.T, indexes ...uint32) {
 	var refusedIndexes []uint32
 	title.buildTrack(t, firstAudioTrack.ToCopied(), func(index uint32) ([]byte, error) {
 		job := title.newJob(firstAudioTrack.ToCopied(), index, index+1)
-		if _, err := title.encoder.Remux(t.Context(), job); errors.Is(err, media.ErrNeedsEncode) || errors.Is(err, media.ErrUnreplaceable) {
+		_, err := title.encoder.Remux(t.Context(), job)
+		if errors.Is(err, media.ErrNeedsEncode) || errors.Is(err, media.ErrUnreplaceable) {
 			refusedIndexes = append(refusedIndexes, index)
 		}
 		rebuilt, err := title.encoder.RebuildSegment(t.Context(), job, func([]byte) bool { return true })
@@ -233,7 +234,7 @@ func TestStoredAudioCopySurvivesAStricterCheck(t *testing.T) {
 	require.NoError(t, err)
 	frames, err := fragment.ParseSamples(segments[0])
 	require.NoError(t, err)
-	clear(data[bytes.Index(data, frames[10].Data):][8:len(frames[10].Data)])
+	clear(data[max(bytes.Index(data, frames[10].Data), 0):][8:len(frames[10].Data)])
 	require.False(t, probeWithLimits(t, data, title.encoder.copyLimits).Manifest.FindTrack(firstAudioTrack).CopiesPackets)
 	probe, err := title.reprobeSource(t)
 	require.NoError(t, err)

@@ -42,6 +42,8 @@ type titleProbe struct {
 	fragments *scan.FragmentScan
 	// overwritten holds the ranges without valid packets that the scan of a passage has found.
 	overwritten []scan.Overwritten
+	// smallTags locates the video packets of FLV that can lack a slice, by their timestamps.
+	smallTags map[time.Duration][]source.Range
 	// tables is nil unless the source is MP4, and metadata unless it is Matroska.
 	tables   *mp4.Tables
 	metadata *matroska.Metadata

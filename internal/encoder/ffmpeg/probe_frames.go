@@ -70,7 +70,7 @@ func (p *titleProbe) readFrameTimes(ctx context.Context) (times []time.Duration,
 	case p.data.EditedVideo != nil:
 		return p.readEditedFrameTimes()
 	case video.DecoderDelay > 0 || !p.data.GetIndex().HasStream(video.Index) && !mpeg.CanDemultiplexVideo(p.data.Description):
-		return p.newScanner().ListPacketTimes(ctx, starts)
+		return p.newScanner().ListPacketTimes(ctx, starts, p.recordSmallTag)
 	}
 	duration := min(probe.RateSampleFrameCount*video.SourceFrameDuration, maxFrameSampleDuration)
 	if starts = slices.Insert(starts, 0, video.Start); video.HasSampledTimes {

@@ -10,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/framegrid"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // sampledPairCount is the number of pairs of close packets that the probe of a large source reads.
@@ -20,7 +21,8 @@ const sampledPairCount = 4
 func (p *titleProbe) omitSlicelessTimes() error {
 	video := p.data.Description.Video
 	times, intervals := video.FrameTimes, framegrid.ListIntervals(video.FrameTimes)
-	if !container.HasNALUnits(video.Codec) || !p.data.GetIndex().HasStream(video.Index) || len(intervals) == 0 {
+	canReadPackets := p.data.GetIndex().HasStream(video.Index) || p.smallTags != nil
+	if !container.HasNALUnits(video.Codec) || !canReadPackets || len(intervals) == 0 {
 		return nil
 	}
 	frameDuration := intervals[len(intervals)*3/4] // The nominal rate can have counted such packets.
@@ -32,7 +34,8 @@ func (p *titleProbe) omitSlicelessTimes() error {
 			kept = append(kept, instant)
 			continue
 		}
-		pair, slicelessIndex := []time.Duration{kept[last], instant}, -1
+		var slicelessIndex int
+		pair := []time.Duration{kept[last], instant}
 		if pairCount++; p.needsAllPackets() || pairCount <= sampledPairCount {
 			var err error
 			if slicelessIndex, err = p.findSlicelessPacket(pair); slicelessIndex < 0 {
@@ -67,6 +70,9 @@ func guessSlicelessPacket(pair []time.Duration, earlier, frameDuration time.Dura
 func (p *titleProbe) findSlicelessPacket(pair []time.Duration) (int, error) {
 	const tolerance = time.Microsecond
 	packets, format := container.NewSparseReader(p.source), container.InferPacketFormat(p.data.Description)
+	if p.smallTags != nil {
+		return p.findSlicelessTag(packets, pair)
+	}
 	excerpt, err := p.data.GetIndex().FindExcerpt(packets, p.pages.LoadPage, media.TimeRange{
 		Stream: &p.data.Description.Video.Stream, Kind: segment.KindVideo, Start: pair[0] - tolerance, End: pair[1] + tolerance,
 	})
@@ -87,6 +93,32 @@ func (p *titleProbe) findSlicelessPacket(pair []time.Duration) (int, error) {
 			return -1, reader.IgnoreDamage(err)
 		} else if isSliceless {
 			return index, nil
+		}
+	}
+	return -1, nil
+}
+
+// recordSmallTag takes each packet that ffprobe lists. In FLV, offset is that of its tag.
+func (p *titleProbe) recordSmallTag(instant time.Duration, offset, size int64) {
+	const headerBytes = 16
+	if p.data.Description.Format != media.FormatFLV || size > container.PacketPrefixBytes {
+		return
+	} else if p.smallTags == nil {
+		p.smallTags = map[time.Duration][]source.Range{}
+	}
+	p.smallTags[instant] = append(p.smallTags[instant], source.Range{Start: offset + headerBytes, End: offset + headerBytes + size})
+}
+
+// findSlicelessTag is findSlicelessPacket for FLV.
+func (p *titleProbe) findSlicelessTag(packets *container.Reader, pair []time.Duration) (int, error) {
+	format := container.InferPacketFormat(p.data.Description)
+	for index, instant := range pair {
+		for _, payload := range p.smallTags[instant] {
+			if packet, err := packets.ReadRange(payload.Start, payload.Length()); err != nil {
+				return -1, reader.IgnoreDamage(err)
+			} else if format.IsSliceless(packet) {
+				return index, nil
+			}
 		}
 	}
 	return -1, nil

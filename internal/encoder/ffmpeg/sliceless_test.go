@@ -28,6 +28,8 @@ func TestSamplesWithoutASliceKeepTheFrameRate(t *testing.T) {
 		{"mp4", "bframes=3", segment.FrameRate{Frames: 25, Seconds: 1}, 7, 1.1, true},
 		{"mkv", "bframes=3", segment.FrameRate{Frames: 24000, Seconds: 1001}, 5, 2, false},
 		{"mkv", "bframes=0", segment.FrameRate{Frames: 25, Seconds: 1}, 41, 4, true},
+		{"flv", "bframes=0", segment.FrameRate{Frames: 25, Seconds: 1}, 20, 4, false},
+		{"flv", "bframes=3", segment.FrameRate{Frames: 30000, Seconds: 1001}, 3, 1.2, false},
 	} {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			t.Parallel()

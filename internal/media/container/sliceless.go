@@ -55,5 +55,7 @@ func (e *Excerpt) MarkSlicelessSamples(reader *Reader, format PacketFormat, fram
 
 // OmitSlicelessSamples returns those of samples that MarkSlicelessSamples has not marked.
 func (e *Excerpt) OmitSlicelessSamples(samples []Sample) []Sample {
-	return slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return slices.Contains(e.SlicelessOffsets, sample.Offset) })
+	return slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool {
+		return slices.Contains(e.SlicelessOffsets, sample.Offset)
+	})
 }

@@ -67,8 +67,10 @@ func SetDisplayProperties(sps []byte, aspect *mp4.PaspBox, color *mp4.ColrBox) (
 	return rewriteVUI(sps, bitCopier.copyUpToVUI, emptyVUI, aspect, color)
 }
 
-// rewriteVUI changes the first fields of the VUI, which H.264 and HEVC share. emptyVUI is the rest of an SPS whose VUI has no field.
-func rewriteVUI(sps []byte, copyUpToVUI func(bitCopier), emptyVUI []byte, aspect *mp4.PaspBox, color *mp4.ColrBox) ([]byte, error) {
+// rewriteVUI changes the first fields of the VUI, which H.264 and HEVC share. emptyVUI is the rest of an SPS without fields.
+func rewriteVUI(
+	sps []byte, copyUpToVUI func(bitCopier), emptyVUI []byte, aspect *mp4.PaspBox, color *mp4.ColrBox,
+) ([]byte, error) {
 	const extendedAspectRatio, unspecifiedFormat = 255, 5
 	var output bytes.Buffer
 	copier := bitCopier{bits.NewEBSPReader(bytes.NewReader(TrimPadding(sps))), bits.NewEBSPWriter(&output)}

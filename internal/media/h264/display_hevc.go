@@ -17,7 +17,8 @@ func SetHEVCDisplayProperties(sps []byte, parsed *hevc.SPS, aspect *mp4.PaspBox,
 	}
 	reparsed, err := hevc.ParseSPSNALUnit(changed)
 	if err == nil {
-		if reparsed.VUIParametersPresentFlag, reparsed.VUI = parsed.VUIParametersPresentFlag, parsed.VUI; reflect.DeepEqual(reparsed, parsed) {
+		reparsed.VUIParametersPresentFlag, reparsed.VUI = parsed.VUIParametersPresentFlag, parsed.VUI
+		if reflect.DeepEqual(reparsed, parsed) {
 			return changed, nil
 		}
 	}
@@ -37,7 +38,7 @@ func (c bitCopier) copyUpToHEVCVUI(sps *hevc.SPS) {
 	c.copyCodes(4*c.copyBits(1) + 3) // The crop, the bit depths and the length of a picture order count.
 	c.copyBits(1)
 	c.copyCodes(3*uint(len(sps.SubLayeringOrderingInfos)) + 6) // The last six are block sizes.
-	if c.copyBits(1) == 1 && c.copyBits(1) == 1 {
+	if isEnabled := c.copyBits(1); c.copyBits(int(isEnabled)) == 1 {
 		c.copyScalingLists()
 	}
 	if c.copyBits(3)&1 == 1 { // PCM.

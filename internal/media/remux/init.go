@@ -115,7 +115,7 @@ func findMissingColor(video *media.Video, statedCodes ...uint) *mp4.ColrBox {
 	return nil
 }
 
-// isColorDescribed is false if any of statedCodes is unspecified, because Chromium then ignores all. ffmpeg treats reserved codes so.
+// isColorDescribed is false if any of statedCodes is unspecified: Chromium then ignores all. ffmpeg treats reserved codes so.
 func isColorDescribed(statedCodes ...uint) bool {
 	return slices.Max(statedCodes) > 0 && !slices.Contains(statedCodes, colorUnspecified) && slices.Max(statedCodes) <= colorSRGB
 }

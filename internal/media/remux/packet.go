@@ -70,7 +70,8 @@ func (p *videoPlan) readPictures(source *Source, start, end int64) (pictures []p
 // checkSample fails unless current, the sample of excerpt at offset, is whole and has the format of the init segment.
 func checkSample(codec videoCodec, excerpt *container.Excerpt, offset int64, current picture) error {
 	switch {
-	case slices.Contains(excerpt.TruncatedOffsets, offset) || slices.Contains(excerpt.OffsetsAfterLoss, offset) && !current.isKeyframe:
+	case slices.Contains(excerpt.TruncatedOffsets, offset),
+		slices.Contains(excerpt.OffsetsAfterLoss, offset) && !current.isKeyframe:
 		return newRefusal("a transport packet beside it is lost")
 	case current.isOmitted:
 		return nil

@@ -57,9 +57,12 @@ var (
 
 // rebuildFixedSegment returns segment 1 of packets that an earlier release has accepted. It requires the same bytes from
 // BuildSegment and RebuildSegment for validPacket.
-func rebuildFixedSegment(t *testing.T, plan Plan, track *segment.TrackInfo, packet, validPacket []byte, milliseconds ...int64) []byte {
+func rebuildFixedSegment(
+	t *testing.T, plan Plan, track *segment.TrackInfo, packet, validPacket []byte, milliseconds ...int64,
+) []byte {
 	rebuildFrom := func(packet []byte) []byte {
-		rebuilt, err := plan.RebuildSegment(*newFixedSource(packet, milliseconds...), fixedManifest, track, 1, func([]byte) bool { return true })
+		rebuilt, err := plan.RebuildSegment(*newFixedSource(packet, milliseconds...), fixedManifest, track, 1,
+			func([]byte) bool { return true })
 		require.NoError(t, err)
 		return rebuilt
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/dimora/playhead/internal/media"
@@ -182,8 +183,10 @@ func MultiplyFrameRate(video *media.Video) {
 }
 
 // ListPacketTimes returns the presentation timestamps of the video packets at both ends and at each of positions.
-// If positions is nil, it reads every packet.
-func (s Scanner) ListPacketTimes(ctx context.Context, positions []time.Duration) ([]time.Duration, error) {
+// If positions is nil, it reads every packet. visit receives each, with ffprobe's position and size.
+func (s Scanner) ListPacketTimes(
+	ctx context.Context, positions []time.Duration, visit func(instant time.Duration, offset, size int64),
+) ([]time.Duration, error) {
 	video := s.Description.Video
 	var presentationTimes, decodeTimes []time.Duration
 	isSeen := map[scanRecord]bool{} // Two positions can lie in one GOP.
@@ -196,11 +199,14 @@ func (s Scanner) ListPacketTimes(ctx context.Context, positions []time.Duration)
 			}
 			if instant, isKnown := packet.getTime("pts_time"); isKnown {
 				presentationTimes = append(presentationTimes, instant)
+				offset, _ := strconv.ParseInt(packet.getField("pos"), 10, 64)
+				size, _ := strconv.ParseInt(packet.getField("size"), 10, 64)
+				visit(instant, offset, size)
 			}
 			if instant, isKnown := packet.getTime("dts_time"); isKnown {
 				decodeTimes = append(decodeTimes, instant-video.DecoderDelay)
 			}
-		}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time,pos")
+		}, "-read_intervals", readIntervals, "-show_entries", "packet=pts_time,dts_time,pos,size")
 	}
 	readIntervals := wholeSource
 	if positions != nil {

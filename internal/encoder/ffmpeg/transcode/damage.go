@@ -17,6 +17,8 @@ import (
 const (
 	// The start filter logs one of these for each frame, up to the first that it accepts.
 	rejectedMessage, acceptedMessage = "0.000000", "1.000000"
+	// The H.264 decoder rejects a packet with noSliceMessage. That is no damage, unless it follows sliceErrorMessage.
+	noSliceMessage, sliceErrorMessage = "no frame!", "decode_slice_header error"
 	// maxTruncationErrorCount is the number of messages that the incomplete last frame of a recording can cause.
 	maxTruncationErrorCount = 2
 )
@@ -58,6 +60,8 @@ type damageMonitor struct {
 	hasConcealed   bool
 	errorCount     int
 	lastMessage    string
+	// slicelessCount is the number of coming decoding errors that a packet without a slice explains.
+	slicelessCount int
 }
 
 // newDamageMonitor returns the monitor of one input for a video that ends at the media time end.
@@ -82,6 +86,12 @@ func (m *damageMonitor) visitLine(line string) {
 		m.hasStarted = true
 	case line == rejectedMessage:
 		m.errorCount, m.hasConcealed = 0, false
+	case line == noSliceMessage && m.hasStarted && m.in.Command.Feed == nil:
+		m.slicelessCount++
+	case line == sliceErrorMessage && m.hasStarted:
+		m.slicelessCount--
+	case m.slicelessCount > 0 && damageMessage.MatchString(line) && !strings.HasPrefix(line, resident.CorruptFrameMessage):
+		m.slicelessCount--
 	case m.in.OmitsHEVCPictures && strings.HasPrefix(line, "Could not find ref"):
 		m.lacksReference = true
 	// The message about a concealed frame directly precedes that frame.
