@@ -196,7 +196,8 @@ func TestEachChangeOfTheAACLayoutIsEncoded(t *testing.T) {
 	t.Parallel()
 	generatePart := func(start, seconds int, layout string) []byte {
 		filter := "pan=" + layout
-		for channel := range map[string]int{"mono": 1, "stereo": 2, "3.0": 3, "4.0": 4, "quad": 4, "5.0": 5, "5.1": 6, "7.1": 8}[layout] {
+		counts := map[string]int{"mono": 1, "stereo": 2, "3.0": 3, "4.0": 4, "quad": 4, "5.0": 5, "5.1": 6, "7.1": 8}
+		for channel := range counts[layout] {
 			filter += fmt.Sprintf("|c%d=c0", channel)
 		}
 		return recordingPart{start, seconds, "-vn -c:a aac -b:a 64k -af " + filter}.generateSource(t, "aac")
