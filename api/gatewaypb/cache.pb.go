@@ -411,6 +411,8 @@ type ListTitlesResponse struct {
 	// The time since the scan ended, and its duration.
 	AgeNs      int64 `protobuf:"varint,4,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	DurationNs int64 `protobuf:"varint,5,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// The directories that the scan could not read, or found empty. The caller lists them itself. The root is empty.
+	Gaps [][]byte `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Each later response is one block.
 	Names         []byte `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
 	FoldedNames   []byte `protobuf:"bytes,7,opt,name=folded_names,json=foldedNames,proto3" json:"folded_names,omitempty"`
@@ -485,6 +487,13 @@ func (x *ListTitlesResponse) GetDurationNs() int64 {
 	return 0
 }
 
+func (x *ListTitlesResponse) GetGaps() [][]byte {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 func (x *ListTitlesResponse) GetNames() []byte {
 	if x != nil {
 		return x.Names
@@ -546,7 +555,7 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\r_own_delay_ms\"D\n" +
 	"\x11ListTitlesRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x99\x02\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xad\x02\n" +
 	"\x12ListTitlesResponse\x12\x1f\n" +
 	"\vis_scanning\x18\x01 \x01(\bR\n" +
 	"isScanning\x12\x1d\n" +
@@ -555,7 +564,9 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x15\n" +
 	"\x06age_ns\x18\x04 \x01(\x03R\x05ageNs\x12\x1f\n" +
 	"\vduration_ns\x18\x05 \x01(\x03R\n" +
-	"durationNs\x12\x14\n" +
+	"durationNs\x12\x12\n" +
+	"\x04gaps\x18\n" +
+	" \x03(\fR\x04gaps\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\fR\x05names\x12!\n" +
 	"\ffolded_names\x18\a \x01(\fR\vfoldedNames\x12\"\n" +
 	"\rlast_sort_key\x18\b \x01(\fR\vlastSortKey\x12\x16\n" +

@@ -133,6 +133,9 @@ func (g *Group) monitorPeer(ctx context.Context, monitored *peer, connection *gr
 			period.Context, period.cancel = context.WithCancel(ctx)
 			monitored.health.Store(period)
 		}
+		if monitored.hasTitleList.Load() {
+			g.config.Titles.StartScans() // The copy outlasts a restart of that gateway.
+		}
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

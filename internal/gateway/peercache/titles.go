@@ -12,6 +12,8 @@ var errIsLister = errors.New("this gateway lists the source")
 // TitleList is the list of all titles that a gateway offers to the others, as titleindex.Index does.
 type TitleList interface {
 	HasList() bool
+	// StartScans makes the gateway get a list, and keep it current.
+	StartScans()
 	SendList(digest uint64, stream gatewaypb.CacheService_ListTitlesServer) error
 }
 

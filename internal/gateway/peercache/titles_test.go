@@ -121,6 +121,17 @@ func TestCopiedListFollowsTheSourceAlsoIfTheListerLosesIt(t *testing.T) {
 	}
 }
 
+func TestGatewayWithoutSearchesKeepsACopyOfTheList(t *testing.T) {
+	t.Parallel()
+	var titleCount atomic.Int64
+	titleCount.Store(10)
+	idle := startGateway(t, 1, &titleCount, time.Hour)
+	lister := startGateway(t, 2, &titleCount, time.Second, idle)
+	_, err := lister.searchTitles(t.Context(), "9")
+	require.NoError(t, err)
+	require.Eventually(t, idle.index.HasList, 20*time.Second, time.Millisecond)
+}
+
 func TestFirstScanMovesToAnotherGatewayWhenItsListerEnds(t *testing.T) {
 	t.Parallel()
 	var titleCount atomic.Int64

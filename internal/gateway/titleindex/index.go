@@ -68,6 +68,8 @@ type Index struct {
 	catalog      Catalog
 	allTitles    *snapshot
 	startRefresh func()
+	// requestList is nil if each gateway scans the source.
+	requestList  ListRequester
 	getDirectory func(directory string) *snapshot
 	// listingStartTimes holds the time of the first query with each Query.ListingID.
 	listingStartTimes *otter.Cache[string, time.Time]
@@ -78,24 +80,24 @@ func New(ctx context.Context, catalog Catalog, maxBytes int64) *Index {
 	index := &Index{
 		lifetime: ctx, catalog: catalog, listingStartTimes: otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxListingIDs}),
 	}
-	index.allTitles = &snapshot{
-		maxBytes: maxBytes, maxRescanWait: maxSearchRescanWait,
-		scanNames: func(previous nameList, addName func(string) error) (bool, error) {
-			return index.scanCatalog(ctx, previous, addName)
-		},
-	}
+	index.allTitles = &snapshot{maxBytes: maxBytes, maxRescanWait: maxSearchRescanWait, fillScan: index.refreshCatalog}
 	index.startRefresh = sync.OnceFunc(func() { go index.refreshPeriodically(ctx) })
 	directories := otter.Must(&otter.Options[string, *snapshot]{
 		MaximumSize: maxCachedDirectories, ExpiryCalculator: otter.ExpiryAccessing[string, *snapshot](directoryIdleTimeout),
 	})
 	context.AfterFunc(ctx, func() { directories.StopAllGoroutines() })
 	index.getDirectory = func(directory string) *snapshot {
-		cached, _ := directories.SetIfAbsent(directory, &snapshot{
-			maxBytes: maxBytes, maxRescanWait: maxDirectoryRescanWait,
-			scanNames: func(_ nameList, addName func(string) error) (bool, error) {
-				return false, index.scanDirectory(ctx, directory, addName)
-			},
-		})
+		created := &snapshot{maxBytes: maxBytes, maxRescanWait: maxDirectoryRescanWait}
+		created.fillScan = func(current, previous *scan) {
+			current.err = scanDirectory(ctx, catalog, directory, func(name string) error { return created.addName(current, name) })
+			if current.err == nil {
+				current.list = current.builder.buildList()
+			} else if problem.GetCode(current.err) == problem.SourceUnavailable {
+				current.list = previous.list // Stored titles play while the source is unreachable.
+			}
+			current.setDuration(time.Since(current.startedAt), previous)
+		}
+		cached, _ := directories.SetIfAbsent(directory, created)
 		return cached
 	}
 	return index
@@ -147,8 +149,8 @@ func (i *Index) ListEntries(ctx context.Context, directory, after string) (iter.
 
 func (i *Index) loadCompleteList(ctx context.Context, directory string, startTime time.Time) (nameList, error) {
 	list, err := i.getDirectory(directory).loadListSince(ctx, startTime)
-	if inspector, isInspector := i.catalog.(source.DirectoryInspector); isInspector && err == nil {
-		err = inspector.CheckDirectory(ctx, directory)
+	if err == nil {
+		err = checkDirectory(ctx, i.catalog, directory)
 	}
 	return list, err
 }
@@ -166,67 +168,8 @@ func (i *Index) StartScans() { i.startRefresh() }
 
 func (i *Index) refreshPeriodically(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, refreshInterval) {
-		i.allTitles.startScanIf((*scan).isOutdated)
+		i.allTitles.startScanIf((*scan).needsScan)
 	}
-}
-
-func (i *Index) scanDirectory(ctx context.Context, directory string, addName func(string) error) error {
-	for name, err := range i.catalog.ListDirectory(ctx, directory) {
-		if err == nil {
-			err = addName(name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// scanCatalog takes the names below an unavailable subdirectory from previous, and then returns true.
-func (i *Index) scanCatalog(ctx context.Context, previous nameList, addName func(string) error) (isPartial bool, _ error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listConcurrency)
-	var mutex sync.Mutex
-	isUnavailable := map[string]bool{}
-	var visitName func(name string) error
-	visitName = func(name string) error {
-		if !isDirectory(name) {
-			return addName(name)
-		}
-		scanSubtree := func() error {
-			err := i.scanDirectory(ctx, name, visitName)
-			if problem.GetCode(err) != problem.SourceUnavailable {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			isUnavailable[name] = true
-			return nil
-		}
-		if !group.TryGo(scanSubtree) {
-			return scanSubtree()
-		}
-		return nil
-	}
-	group.Go(func() error { return i.scanDirectory(ctx, "", visitName) })
-	if err := group.Wait(); err != nil || len(isUnavailable) == 0 {
-		return false, err
-	}
-	return true, copyNamesBelow(previous, isUnavailable, addName)
-}
-
-func copyNamesBelow(list nameList, directories map[string]bool, addName func(string) error) error {
-	for name := range list.iterateNames {
-		for offset := range len(name) {
-			if name[offset] == '/' && directories[name[:offset+1]] {
-				if err := addName(name); err != nil {
-					return err
-				}
-				break
-			}
-		}
-	}
-	return nil
 }
 
 // selectDirectories returns the directories among names, without their final "/". Unless

@@ -10,27 +10,33 @@ import (
 	"github.com/dimora/playhead/api/gatewaypb"
 )
 
-// progressInterval is the time after which SendList reports the progress of a first scan instead of waiting for it.
-const progressInterval = time.Second
+const (
+	// progressInterval is the time after which SendList reports the progress of a first scan instead of waiting for it.
+	progressInterval = time.Second
+	// If the paths of a list's gaps exceed maxGapBytes, the root replaces them in the message.
+	maxGapBytes = 2 << 20
+)
 
 // ListRequester calls SendList on the gateway that lists the source for all, until ctx is done.
 // It fails if that is this gateway.
 type ListRequester func(ctx context.Context, digest uint64) (gatewaypb.CacheService_ListTitlesClient, error)
 
-// CopyFrom makes the index copy another gateway's list of all titles. It scans the source only if that fails.
+// CopyFrom makes the index copy another gateway's list of all titles. It scans the source only if that fails, and
+// otherwise just the directories in which that gateway may have missed titles.
 // The call must precede all others.
-func (i *Index) CopyFrom(requestList ListRequester) {
-	i.allTitles.copyScan = func(current, previous *scan) bool {
-		// One failure can be the end of that gateway, whose successor then lists.
-		for failureCount := 0; failureCount < 2; {
-			if isComplete, err := i.copyList(requestList, current, previous); err != nil {
-				failureCount++
-			} else if isComplete {
-				return true
-			}
+func (i *Index) CopyFrom(requestList ListRequester) { i.requestList = requestList }
+
+// copyFromLister reports whether it has filled current from another gateway.
+func (i *Index) copyFromLister(current, previous *scan) bool {
+	// One failure can be the end of that gateway, whose successor then lists.
+	for failureCount := 0; i.requestList != nil && failureCount < 2; {
+		if isComplete, err := i.copyList(current, previous); err != nil {
+			failureCount++
+		} else if isComplete {
+			return true
 		}
-		return false
 	}
+	return false
 }
 
 // HasList reports whether the index holds a list of all titles.
@@ -40,7 +46,7 @@ func (i *Index) HasList() bool {
 	return i.allTitles.finished != nil && i.allTitles.finished.list != nil
 }
 
-// SendList sends the list of all titles, without its blocks if it has digest. It fails if the last scan did.
+// SendList sends the list of all titles, without its blocks if it has digest. It fails if the last scan has left none.
 func (i *Index) SendList(digest uint64, stream gatewaypb.CacheService_ListTitlesServer) error {
 	ctx, cancel := context.WithTimeout(stream.Context(), progressInterval)
 	defer cancel()
@@ -52,6 +58,7 @@ func (i *Index) SendList(digest uint64, stream gatewaypb.CacheService_ListTitles
 	}
 	err = stream.Send(&gatewaypb.ListTitlesResponse{
 		Digest: finished.digest, AgeNs: int64(time.Since(finished.endedAt)), DurationNs: int64(finished.duration),
+		Gaps: encodeGaps(finished.gaps),
 	})
 	for index := 0; index < len(finished.list) && finished.digest != digest && err == nil; index++ {
 		sent := finished.list[index]
@@ -62,13 +69,23 @@ func (i *Index) SendList(digest uint64, stream gatewaypb.CacheService_ListTitles
 	return err
 }
 
+func encodeGaps(sent gaps) (paths [][]byte) {
+	byteCount := 0
+	for directory := range sent.joinGaps() {
+		if paths, byteCount = append(paths, []byte(directory)), byteCount+len(directory); directory == "" || byteCount > maxGapBytes {
+			return [][]byte{{}}
+		}
+	}
+	return paths
+}
+
 // copyList gives current the list and the times of the other gateway's scan, so that both are outdated together.
 // isComplete is false while that gateway's first scan runs.
-func (i *Index) copyList(requestList ListRequester, current, previous *scan) (isComplete bool, _ error) {
+func (i *Index) copyList(current, previous *scan) (isComplete bool, _ error) {
 	ctx, cancel := context.WithCancel(i.lifetime)
 	defer cancel()
 	list, digest := previous.list, previous.digest
-	stream, err := requestList(ctx, digest)
+	stream, err := i.requestList(ctx, digest)
 	if err != nil {
 		return false, err
 	}
@@ -85,6 +102,12 @@ func (i *Index) copyList(requestList ListRequester, current, previous *scan) (is
 	}
 	current.list, current.digest = list, summary.GetDigest()
 	current.endedAt, current.duration = endedAt, time.Duration(summary.GetDurationNs())
+	if roots := (directorySet{}); len(summary.GetGaps()) > 0 {
+		for _, directory := range summary.GetGaps() {
+			roots[string(directory)] = true
+		}
+		i.relistDirectories(current, roots, previous.list)
+	}
 	return true, nil
 }
 

@@ -14,16 +14,10 @@ import (
 // rescanFactor is the least time between two scans, in multiples of the duration of a scan.
 const rescanFactor = 10
 
-// maxPartialDuration keeps the timeouts of hung directories in a first scan from delaying the second one.
-const maxPartialDuration = 100 * time.Millisecond
-
 // snapshot holds the names of the latest scan of a directory, or of the whole catalog.
 type snapshot struct {
-	// scanNames calls addName for each name, and stops at its first error. previous is the latest list, or nil.
-	// isPartial means that the names of unavailable directories come from previous.
-	scanNames func(previous nameList, addName func(string) error) (isPartial bool, _ error)
-	// copyScan, if set, reports whether it has filled current from another gateway.
-	copyScan func(current, previous *scan) bool
+	// fillScan sets the results of current. previous is zero for the first scan.
+	fillScan func(current, previous *scan)
 	maxBytes int64
 	// maxRescanWait is the longest wait for a rescan while an outdated list exists.
 	maxRescanWait time.Duration
@@ -44,6 +38,9 @@ type scan struct {
 	startedAt, endedAt time.Time
 	// duration is at most twice that of the previous scan, so that a hang of the source does not delay the next one.
 	duration time.Duration
+	// Only a scan of the catalog has gaps. Its unavailable directories are listed again after retryAt.
+	gaps
+	retryAt time.Time
 }
 
 // loadList fails with problem.Busy if ctx ends before the first scan. That scan continues.
@@ -59,7 +56,7 @@ func (s *snapshot) loadList(ctx context.Context) (nameList, error) {
 
 // loadScan returns the latest scan, which may have failed. Its own error is that of loadList.
 func (s *snapshot) loadScan(ctx context.Context) (*scan, error) {
-	finished, running := s.startScanIf((*scan).isOutdated)
+	finished, running := s.startScanIf((*scan).needsScan)
 	hasList := finished != nil && (finished.err == nil || finished.list != nil)
 	if running != nil && (!hasList || finished.duration < s.maxRescanWait) {
 		var timeout <-chan time.Time
@@ -123,10 +120,13 @@ func (s *scan) isOutdated() bool {
 	return time.Since(s.endedAt) >= rescanFactor*s.duration || s.list == nil && problem.GetCode(s.err) == problem.SourceUnavailable
 }
 
+// needsScan is isOutdated, but also true if unavailable directories are due for another attempt.
+func (s *scan) needsScan() bool {
+	return s.isOutdated() || s.list != nil && len(s.unavailable) > 0 && time.Now().After(s.retryAt)
+}
+
 func (s *snapshot) runScan(current, previous *scan) {
-	if s.copyScan == nil || !s.copyScan(current, previous) {
-		s.scanSource(current, previous)
-	}
+	s.fillScan(current, previous)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current.builder = nil
@@ -134,24 +134,17 @@ func (s *snapshot) runScan(current, previous *scan) {
 	close(current.done)
 }
 
-func (s *snapshot) scanSource(current, previous *scan) {
-	var isPartial bool
-	isPartial, current.err = s.scanNames(previous.list, func(name string) error {
-		if current.builder.addName(name) > s.maxBytes {
-			return problem.Errorf(problem.Internal, "an index of over %d names exceeds the gateway's limit of %s",
-				current.builder.countNames(), humanize.IBytes(uint64(s.maxBytes)))
-		}
-		return nil
-	})
-	if current.err == nil {
-		current.list = current.builder.buildList()
-	} else if problem.GetCode(current.err) == problem.SourceUnavailable {
-		current.list = previous.list // Stored titles play while the source is unreachable.
+func (s *snapshot) addName(current *scan, name string) error {
+	if current.builder.addName(name) > s.maxBytes {
+		return problem.Errorf(problem.Internal, "an index of over %d names exceeds the gateway's limit of %s",
+			current.builder.countNames(), humanize.IBytes(uint64(s.maxBytes)))
 	}
-	current.digest, current.endedAt, current.duration = current.list.computeDigest(), time.Now(), time.Since(current.startedAt)
-	if previous.list != nil {
-		current.duration = min(current.duration, 2*previous.duration)
-	} else if isPartial {
-		current.duration = min(current.duration, maxPartialDuration)
+	return nil
+}
+
+// setDuration records the end of a scan of the source.
+func (s *scan) setDuration(duration time.Duration, previous *scan) {
+	if s.endedAt, s.duration = time.Now(), duration; previous.list != nil {
+		s.duration = min(duration, 2*previous.duration)
 	}
 }
