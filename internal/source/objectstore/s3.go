@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dimora/playhead/internal/hedge"
@@ -43,10 +45,12 @@ type s3Store struct {
 
 func (*s3Store) IsRemote() bool { return true }
 
-// Stat confirms a missing object with GET, because the response to HEAD is the same for a missing bucket.
+// Stat confirms a missing object with GET, because the response to HEAD is the same for a missing bucket. It does not name
+// the cause of status 400 either.
 func (s *s3Store) Stat(ctx context.Context, name string) (Object, error) {
 	object, err := s.sendHeadRequest(ctx, name)
-	if problem.GetCode(err) == problem.TitleNotFound {
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	if problem.GetCode(err) == problem.TitleNotFound || refusal.StatusCode == http.StatusBadRequest {
 		object, _, err = s.ReadHead(ctx, name, 1)
 	}
 	return object, err
@@ -165,20 +169,23 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory string, after Ent
 		directory += "/"
 	}
 	return func(yield func(Entry, error) bool) {
-		for resume := after; ; {
-			page, err := s.fetchListPage(ctx, directory, resume.Position)
+		for token := after.Position; ; {
+			page, err := s.fetchListPage(ctx, directory, token)
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
 			for _, name := range page.suffixes {
 				object := page.objects[name]
-				entry := Entry{Name: name, Size: object.Size, Revision: object.Revision, Position: resume.Position}
-				if name > resume.Name && !yield(entry, nil) {
+				entry := Entry{Name: name, Size: object.Size, Revision: object.Revision, Position: token}
+				// Uploads move listed names to later pages. There a name counts as listed only if it is earlier in both orders.
+				wasListed := name <= after.Name &&
+					(token == after.Position || strings.TrimSuffix(name, "/") <= strings.TrimSuffix(after.Name, "/"))
+				if !wasListed && !yield(entry, nil) {
 					return
 				}
 			}
-			if resume = (Entry{Position: page.nextToken}); page.nextToken == "" {
+			if token = page.nextToken; token == "" {
 				return
 			}
 		}
@@ -209,6 +216,9 @@ type listPage struct {
 
 func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (listPage, error) {
 	prefix, object := s.prefix+namePrefix, Object{Name: namePrefix}
+	if isPossible := s3utils.CheckValidObjectNamePrefix(prefix) == nil; !isPossible {
+		return listPage{}, nil
+	}
 	return retryRequest(ctx, s, object, 0, func(ctx context.Context, client attemptClient) (page listPage, err error) {
 		// The call that exposes page boundaries takes no context. The transport's timeouts end an abandoned one.
 		var result minio.ListBucketV2Result
@@ -222,6 +232,9 @@ func (s *s3Store) fetchListPage(ctx context.Context, namePrefix, token string) (
 		case err = <-done:
 		case <-ctx.Done():
 			return page, ctx.Err()
+		}
+		if isImpossibleName(err) {
+			return page, nil
 		}
 		page.objects = map[string]Object{}
 		for _, object := range result.Contents {

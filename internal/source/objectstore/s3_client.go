@@ -27,6 +27,9 @@ func openS3(bucketPath string, streamsUploads bool) (Store, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
 	}
+	if err := s3utils.CheckValidObjectNamePrefix(prefix); err != nil {
+		return nil, fmt.Errorf("expected s3://BUCKET[/PREFIX]: %w", err)
+	}
 	adapter, err := loadS3Environment(context.Background())
 	if err != nil {
 		return nil, err
@@ -75,7 +78,7 @@ func (s *s3Store) selectRegion(endpoint s3Endpoint, region string) (err error) {
 	newClient := func(maxAttempts int) (*minio.Client, error) {
 		return minio.New(endpoint.host, &minio.Options{
 			Creds: credentials.New(endpointCredentials{s.credentials, endpoint}), Region: region, Secure: endpoint.isSecure,
-			Transport: s.transport, MaxRetries: maxAttempts,
+			Transport: metadataFilter{s.transport}, MaxRetries: maxAttempts,
 		})
 	}
 	clients := &s3Clients{endpoint: endpoint, region: region}

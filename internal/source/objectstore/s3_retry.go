@@ -94,6 +94,12 @@ func (s *s3Store) applyBudget(ctx context.Context, object Object, failure error)
 	return err
 }
 
+// isImpossibleName reports whether minio-go or the server has refused a name that no object can have.
+func isImpossibleName(err error) bool {
+	code := minio.ToErrorResponse(err).Code
+	return code == minio.XMinioInvalidObjectName || code == "KeyTooLongError"
+}
+
 // convertError attaches a problem code, and marks errors that a retry would repeat.
 func (s *s3Store) convertError(object Object, err error) error {
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
@@ -107,7 +113,7 @@ func (s *s3Store) convertError(object Object, err error) error {
 		return backoff.Permanent(newGoneError(object.Name))
 	case status == http.StatusNotFound && response.XMLName.Local == "": // minio reports NoSuchKey for any other body.
 		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: status 404 without an S3 error document", object.Name)
-	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket:
+	case status == http.StatusNotFound && response.Code != minio.NoSuchBucket, isImpossibleName(err):
 		return backoff.Permanent(newMissingError(object))
 	case response.Code == "InvalidObjectState":
 		return backoff.Permanent(problem.Errorf(problem.SourceArchived,

@@ -132,6 +132,75 @@ func TestFindSuffixesReadsEveryPage(t *testing.T) {
 	require.Equal(t, []string{".de.srt", ".it.srt"}, suffixes)
 }
 
+func TestObjectIsReadableWhateverItsMetadata(t *testing.T) {
+	for _, name := range []string{"Expires", "Last-Modified", "X-Amz-Restore", "X-Amz-Tagging-Count", "X-Minio-Source-Mtime"} {
+		startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("ETag", `"1"`)
+			writer.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+			writer.Header().Set(name, "2030-01-01 00:00")
+			http.ServeContent(writer, request, "", time.Time{}, strings.NewReader("video"))
+		})
+		store := openMockStore(t)
+		object, err := store.Stat(t.Context(), "film")
+		require.NoError(t, err, name)
+		_, head, err := store.ReadHead(t.Context(), "film", 2)
+		require.NoError(t, err, name)
+		rest, err := ReadBytes(t.Context(), store, object, 2, 3)
+		require.NoError(t, err, name)
+		require.Equal(t, "video", string(head)+string(rest))
+	}
+}
+
+func TestNameThatS3CannotHoldIsMissing(t *testing.T) {
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.String(), "invalid") {
+			writeS3Error(writer, http.StatusBadRequest, "XMinioInvalidObjectName")
+		} else {
+			writeS3Error(writer, http.StatusBadRequest, "InvalidRequest")
+		}
+	})
+	store := openMockStore(t)
+	for _, name := range []string{"caf\xe9", strings.Repeat("a", 1024), "invalid"} {
+		_, err := store.Stat(t.Context(), name)
+		require.Equal(t, problem.TitleNotFound, problem.GetCode(err), "%.20q: %v", name, err)
+		_, _, err = store.ReadHead(t.Context(), name, 1)
+		require.Equal(t, problem.TitleNotFound, problem.GetCode(err), "%.20q: %v", name, err)
+		_, err = store.FindSuffixes(t.Context(), name, nil)
+		require.NoError(t, err)
+		for entry, err := range store.ListDirectory(t.Context(), name, Entry{}) {
+			t.Fatalf("the listing of %.20q has %v, %v, expected nothing", name, entry, err)
+		}
+	}
+	_, err := store.Stat(t.Context(), "film")
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+}
+
+func TestUploadsBetweenPagesRepeatAndOmitNoName(t *testing.T) {
+	for _, test := range []struct{ pages, cursorName, expected string }{
+		{"0 1 a|b c|d e", "c", "d e"},
+		{"0 1|2 3|a b/|c", "b/", "c"},
+		{"a b/|b.mp4 c", "b/", "b.mp4 c"}, // This server orders a directory by its name without the slash.
+		{"0 a|b/ b.mp4|c", "b/", "b.mp4 c"},
+	} {
+		pages := strings.Split(test.pages, "|")
+		startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			index, _ := strconv.Atoi(request.URL.Query().Get("continuation-token"))
+			fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>",
+				index < len(pages)-1, index+1)
+			for name := range strings.FieldsSeq(pages[index]) {
+				fmt.Fprintf(writer, "<Contents><Key>titles/%s</Key></Contents>", name)
+			}
+			fmt.Fprint(writer, "</ListBucketResult>")
+		})
+		var names []string
+		for entry, err := range openMockStore(t).ListDirectory(t.Context(), "", Entry{Name: test.cursorName}) {
+			require.NoError(t, err)
+			names = append(names, entry.Name)
+		}
+		require.Equal(t, test.expected, strings.Join(names, " "), test.pages)
+	}
+}
+
 const testProfiles = `
 [profile static]
 region = eu-south-1
