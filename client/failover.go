@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/dimora/playhead/internal/hedge"
@@ -17,6 +19,9 @@ import (
 // A gateway holds a request during an encode, so only a second request shows that it is silent.
 // The sum of both durations leaves 2 s of a must segment's deadline.
 const healthCheckInterval, healthCheckTimeout = 400 * time.Millisecond, 600 * time.Millisecond
+
+// maxDrainDuration is the time within which a gateway that shuts down completes its requests.
+const maxDrainDuration = 5 * time.Second
 
 // silentGatewayError ends a call to a gateway that fails a health check while gateway number responsiveIndex passes one.
 type silentGatewayError struct {
@@ -119,10 +124,15 @@ func needsFailover(result any, err error) bool {
 func (c *Client) detectSilence(
 	ctx context.Context, cancel context.CancelCauseFunc, gateways []gateway, index int, hasProgress *atomic.Bool,
 ) {
-	for wait.Sleep(ctx, healthCheckInterval) == nil {
-		// A gateway that shuts down refuses connections, and still completes its requests.
-		if hasProgress.Swap(false) || !errors.Is(c.checkHealth(ctx, gateways[index], "/healthz"), context.DeadlineExceeded) ||
-			hasProgress.Load() {
+	for answeredAt := time.Now(); wait.Sleep(ctx, healthCheckInterval) == nil; {
+		var err error
+		if !hasProgress.Swap(false) {
+			err = c.checkHealth(ctx, gateways[index], "/healthz")
+		}
+		if _, isResponse := errors.AsType[*Problem](err); err == nil || isResponse || hasProgress.Load() {
+			answeredAt = time.Now()
+			continue
+		} else if suggestsDrain(err) && time.Since(answeredAt) < healthCheckInterval+maxDrainDuration {
 			continue
 		}
 		checkReadiness := func(ctx context.Context, other int) error { return c.checkHealth(ctx, gateways[other], "/readyz") }
@@ -130,6 +140,15 @@ func (c *Client) detectSilence(
 			cancel(silentGatewayError{baseURL: gateways[index].baseURL, responsiveIndex: other})
 		}
 	}
+}
+
+// suggestsDrain reports whether the gateway's machine has refused or closed the connection of a health check. A gateway that
+// shuts down does so, and still completes its requests. So does a firewall, while the call's connection gets no error.
+func suggestsDrain(err error) bool {
+	if failure, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && failure.Op == "dial" {
+		return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET)
+	}
+	return !errors.Is(err, context.DeadlineExceeded)
 }
 
 func (c *Client) checkHealth(ctx context.Context, target gateway, path string) error {
