@@ -33,6 +33,8 @@ func resolveLocation(location string) string {
 	absolute, _ := filepath.Abs(location)
 	if target, err := filepath.EvalSymlinks(absolute); err == nil {
 		return target
+	} else if parent := filepath.Dir(absolute); parent != absolute {
+		return filepath.Join(resolveLocation(parent), filepath.Base(absolute))
 	}
 	return absolute
 }

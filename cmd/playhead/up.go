@@ -99,6 +99,14 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 	if err := objectstore.CheckLocation(location); location != "" && err != nil {
 		return fmt.Errorf("SOURCE: %w", err)
 	}
+	outputByFlag := map[string]string{"--data-dir": config.DataDirectory}
+	for _, name := range []string{"cold-tier", "access-log"} {
+		outputByFlag["--"+name] = resolvePath(workingDirectory, flags.Lookup(name).Value.String())
+	}
+	location = resolvePath(workingDirectory, location)
+	if err := checkOutsideSource(os.Stderr, location, config.DataDirectory, outputByFlag); err != nil {
+		return err
+	}
 	if err := provideSegmentKeys(flags, config.DataDirectory); err != nil {
 		return err
 	}
@@ -109,7 +117,7 @@ func (o *upOptions) completeConfig(flags *pflag.FlagSet, location string) (err e
 	if err := o.divideThreads(flags); err != nil {
 		return err
 	}
-	sourceArgument := "--source=" + resolvePath(workingDirectory, location)
+	sourceArgument := "--source=" + location
 	config.RoleArguments = map[string][]string{
 		launcher.RoleGateway: {sourceArgument},
 		launcher.RoleWorker:  {sourceArgument, "--slots=" + strconv.Itoa(o.slots)},

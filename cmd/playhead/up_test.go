@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,37 @@ func TestParentOfALinkedWorkingDirectoryIsThatOfItsTarget(t *testing.T) {
 	require.NoError(t, errors.Join(os.Mkdir(root+"/state", 0o700), os.WriteFile(root+"/state/layout.json", nil, 0o600)))
 	_, err = resolveDataDirectory(link, "../state")
 	require.ErrorContains(t, err, root+"/state holds a store")
+}
+
+func TestUpWritesNothingIntoItsSource(t *testing.T) {
+	root := t.TempDir()
+	source := filepath.Join(root, "source")
+	require.NoError(t, errors.Join(os.MkdirAll(source+"/films", 0o700), os.Symlink("source/films", root+"/link")))
+	t.Chdir(source)
+	completeConfig := func(location, arguments string) error {
+		flags := newUpCommand([]*cobra.Command{newGatewayCommand(), newWorkerCommand(), newStoreCommand()}).Flags()
+		require.NoError(t, flags.Parse(strings.Fields(arguments)))
+		options := upOptions{gateways: 1, schedulers: 1, stores: 1}
+		options.config.DataDirectory = flags.Lookup("data-dir").Value.String()
+		return options.completeConfig(flags, location)
+	}
+	for arguments, flagName := range map[string]string{
+		"": "--data-dir", "--data-dir .": "--data-dir", "--data-dir ../link/new/data": "--data-dir",
+		"--data-dir ../data --cold-tier films/tier": "--cold-tier", "--data-dir ../data --access-log log": "--access-log",
+	} {
+		require.ErrorContains(t, completeConfig(".", arguments), "pass a "+flagName+" outside it", arguments)
+	}
+	require.ErrorContains(t, completeConfig("s3://archive/", "--data-dir ../data --cold-tier s3://archive/tier"), "--cold-tier")
+	require.NoError(t, completeConfig("s3://archive/titles", "--data-dir ../data --cold-tier s3://archive/titles-tier"))
+	require.NoError(t, completeConfig(".", "--data-dir ../source-data"))
+	require.NoError(t, completeConfig(".", "--data-dir .."))
+	paths, _ := filepath.Glob(source + "/*/*")
+	require.Empty(t, paths)
+
+	require.NoError(t, os.WriteFile("films/layout.json", nil, 0o600))
+	var warnings strings.Builder
+	require.NoError(t, checkOutsideSource(&warnings, source, "films", map[string]string{"--data-dir": "films"}))
+	require.Contains(t, warnings.String(), "--data-dir films is inside the source")
 }
 
 func TestWorkersOfOneMachineDivideItsCores(t *testing.T) {
