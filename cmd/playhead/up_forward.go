@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/launcher"
 )
 
@@ -46,7 +47,7 @@ func formatArguments(flag *pflag.Flag, workingDirectory string) (arguments []str
 		if isFile || isDirectory {
 			value = resolvePath(workingDirectory, value)
 		}
-		arguments = append(arguments, "--"+flag.Name+"="+value)
+		arguments = append(arguments, "--"+flag.Name+"="+cli.QuoteListItem(flag, value))
 	}
 	return arguments
 }

@@ -74,6 +74,15 @@ func TestUpWritesNothingIntoItsSource(t *testing.T) {
 	require.Contains(t, warnings.String(), "--data-dir films is inside the source")
 }
 
+func TestUpPassesEachListItemOnUnchanged(t *testing.T) {
+	parent, child := newGatewayCommand().Flags(), newGatewayCommand().Flags()
+	require.NoError(t, parent.Set("public-directories", `"Lectures, Talks","The ""Ring""",open`))
+	require.NoError(t, child.Parse(formatArguments(parent.Lookup("public-directories"), "/")))
+	directories, err := child.GetStringSlice("public-directories")
+	require.NoError(t, err)
+	require.Equal(t, []string{"Lectures, Talks", `The "Ring"`, "open"}, directories)
+}
+
 func TestWorkersOfOneMachineDivideItsCores(t *testing.T) {
 	for arguments, expectedCount := range map[string]int{
 		"": countCores(), "--workers 3": max(countCores()/3, 1), "--workers 3 --encode-threads 7": 7,

@@ -216,11 +216,20 @@ func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value *yaml.Node) error {
 		if value.Decode(&items[0]) != nil {
 			return fmt.Errorf("expected one %s value", flag.Value.Type())
 		}
+		return flags.Set(flag.Name, items[0])
 	}
 	for _, item := range items {
-		if err := flags.Set(flag.Name, item); err != nil {
+		if err := flags.Set(flag.Name, QuoteListItem(flag, item)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// QuoteListItem returns the argument that adds item to flag as one item. pflag reads that of a comma-separated list as CSV.
+func QuoteListItem(flag *pflag.Flag, item string) string {
+	if flag.Value.Type() != "stringSlice" || !strings.ContainsAny(item, ",\"\r\n") {
+		return item
+	}
+	return `"` + strings.ReplaceAll(item, `"`, `""`) + `"`
 }

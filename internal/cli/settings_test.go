@@ -109,6 +109,12 @@ func TestAlternativeOfHigherPrecedenceWins(t *testing.T) {
 	}
 }
 
+func TestItemOfAYAMLListIsNeverSplit(t *testing.T) {
+	settings, err := runWorker(t, `stores: ["Lectures, Talks", 'The "Ring"', c]`)
+	require.NoError(t, err)
+	require.Equal(t, []string{"Lectures, Talks", `The "Ring"`, "c"}, settings.stores)
+}
+
 func TestListItemsAreTrimmed(t *testing.T) {
 	requireTrimmed := func(configText string, arguments ...string) {
 		settings, err := runWorker(t, configText, arguments...)
