@@ -22,6 +22,11 @@ var Roles = []string{RoleStore, RoleScheduler, RoleWorker, RoleGateway}
 // planCluster assigns every node its addresses, directories and command line.
 func planCluster(config Config, ports *freeport.Allocator) (*ClusterFile, error) {
 	cluster := &ClusterFile{Format: clusterFileFormat}
+	_, firstPort, _ := parseListenAddress(config.Listen) // allocateGatewayAddress reports an error.
+	for port := firstPort; firstPort != 0 && port < firstPort+config.NodeCounts[RoleGateway]; port++ {
+		// No other node can get a port that cannot be reserved either. The gateway reports one that is in use.
+		_ = ports.ReserveAddress(net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
+	}
 	for _, role := range Roles {
 		for ordinal := range config.NodeCounts[role] {
 			node, err := planNode(config, ports, role, ordinal)
@@ -70,15 +75,22 @@ func planNode(config Config, ports *freeport.Allocator, role string, ordinal int
 
 // allocateGatewayAddress gives gateways consecutive ports from that of listen, or free ports if it is 0.
 func allocateGatewayAddress(listen string, ports *freeport.Allocator, ordinal int) (string, error) {
-	host, portText, splitErr := net.SplitHostPort(listen)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil {
-		return "", fmt.Errorf("--listen is %q, expected HOST:PORT", listen)
-	}
-	if port == 0 {
+	host, port, err := parseListenAddress(listen)
+	if err != nil {
+		return "", err
+	} else if port == 0 {
 		return ports.AllocateAddress(host)
 	}
-	return net.JoinHostPort(host, strconv.Itoa(int(port)+ordinal)), nil
+	return net.JoinHostPort(host, strconv.Itoa(port+ordinal)), nil
+}
+
+func parseListenAddress(listen string) (host string, port int, _ error) {
+	host, portText, splitErr := net.SplitHostPort(listen)
+	parsedPort, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil {
+		return "", 0, fmt.Errorf("--listen is %q, expected HOST:PORT", listen)
+	}
+	return host, int(parsedPort), nil
 }
 
 func formatGatewayURL(address string) string {
