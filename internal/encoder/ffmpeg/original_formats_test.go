@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/remux"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
@@ -240,4 +241,13 @@ func TestStoredAudioCopySurvivesAStricterCheck(t *testing.T) {
 	probe, err := title.reprobeSource(t)
 	require.NoError(t, err)
 	require.NoError(t, encoder.CompareFields(title.Manifest.Tracks, probe.Manifest.Tracks))
+}
+
+func TestUnreadableChunkIsNoReasonForAReplacement(t *testing.T) {
+	t.Parallel()
+	title := probeWithOriginal(t, generateFilm(t, "mp4", "-an -c:v libx264 -preset ultrafast -g 300"))
+	title.file.fault.Store(new(problem.Errorf(problem.SourceDamaged, "chunk 0 is missing")))
+	_, err := title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 0, 1))
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+	require.NotErrorIs(t, err, media.ErrNeedsEncode)
 }

@@ -65,7 +65,7 @@ func (p *Plan) BuildSegment(source *Source, manifest *segment.Manifest, track *s
 		samples, err = p.Audio[ordinal].readSegment(source, track, manifest.Duration, index)
 	}
 	if errors.Is(err, media.ErrNeedsEncode) && track.NeedsFallback() && source.mode == modeChecked {
-		err = rejectReplacement(err)
+		err = fmt.Errorf("%w: %s", media.ErrUnreplaceable, err.Error())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("copy segment %d of track %s: %w", index, track.Track, err)

@@ -1,22 +1,10 @@
 package remux
 
 import (
-	"fmt"
-
-	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/h264"
-	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
-
-// rejectReplacement converts a media.ErrNeedsEncode of a track that has no encoder. Damage would fail an encode too.
-func rejectReplacement(err error) error {
-	if problem.GetCode(err) == problem.SourceDamaged {
-		return problem.Errorf(problem.SourceDamaged, "%s", err.Error())
-	}
-	return fmt.Errorf("%w: %s", media.ErrUnreplaceable, err.Error())
-}
 
 // FindUnusedParameterID returns an ID with which a replacement leaves the SPS and PPSs of the init segment in effect.
 func (p *Plan) FindUnusedParameterID() int {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/segment/fragment"
 )
@@ -103,7 +104,8 @@ func (p *videoPlan) findBounds(source *Source, starts segment.StartTimes, index 
 func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index int) ([]mp4.FullSample, error) {
 	start, end := p.findBounds(source, starts, index)
 	pictures, err := p.readPictures(source, start, end)
-	if isRefusal(err) {
+	// Damage would fail an encode too, unless only this worker's copy of the source has it.
+	if isRefusal(err) && problem.GetCode(err) != problem.SourceDamaged {
 		return nil, fmt.Errorf("%w: %w", media.ErrNeedsEncode, err)
 	} else if err != nil {
 		return nil, err
