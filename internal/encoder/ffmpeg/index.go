@@ -54,11 +54,15 @@ func (e *Encoder) IndexSource(
 	} else if probeErr == nil {
 		result.Probe = probed
 	}
-	for _, current := range pass.ListOverwritten() {
-		if code != problem.UnsupportedMedia {
-			cause := fmt.Errorf("%s at offset %d", current.Cause, current.Start)
-			damage = append(slices.Clip(damage), sequential.Damage{Range: current.Range, Err: cause})
+	overwritten := pass.ListOverwritten()
+	if code == problem.UnsupportedMedia { // Only its header can tell such a source from one of an unknown format.
+		if overwritten, err = findContainerDamage(ctx, recorder, pass, nil); err != nil {
+			return result, err
 		}
+	}
+	for _, current := range overwritten {
+		cause := fmt.Errorf("%s at offset %d", current.Cause, current.Start)
+		damage = append(slices.Clip(damage), sequential.Damage{Range: current.Range, Err: cause})
 	}
 	slices.SortFunc(damage, func(a, b sequential.Damage) int { return cmp.Compare(a.Start, b.Start) })
 	var causes []string

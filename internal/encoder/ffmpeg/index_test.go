@@ -141,9 +141,6 @@ func TestIndexPassReportsAllDamage(t *testing.T) {
 			requireRanges(t, gaps, result)
 			require.Equal(t, "chunk 0 is missing; chunk 1 is missing", result.Detail)
 			require.NotNil(t, result.Probe.Manifest)
-			if extension == "flv" {
-				return // Only ffmpeg reads its packets.
-			}
 			for _, gap := range gaps {
 				clear(data[gap.Start:gap.End])
 			}

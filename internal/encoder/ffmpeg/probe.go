@@ -71,10 +71,18 @@ func (e *Encoder) probeFile(
 	}
 	if err := classifyDescriptionError(p.describeSource(ctx)); err != nil {
 		return encoder.Probe{}, err
-	} else if err := p.joinPassages(ctx); err != nil {
+	}
+	damage, err := findContainerDamage(ctx, file, pass, p.data.Description)
+	if err == nil {
+		err = p.joinPassages(ctx)
+	}
+	if err != nil {
 		return encoder.Probe{}, err
 	}
 	manifest, err := p.buildManifest(ctx, file)
+	if err == nil {
+		err = p.markContainerDamage(ctx, damage)
+	}
 	if err == nil {
 		err = p.planCopies(ctx, manifest, e.copyLimits)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/integrity"
 	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/source"
@@ -41,6 +42,8 @@ func (p *titleProbe) scanAllPackets(
 	}
 	title := scan.Title{Data: data, LoadPage: pages.LoadPage, Runner: p.runner}
 	if p.facts, err = title.ScanAll(ctx, content, search); err != nil {
+		return err
+	} else if err := p.checkTrailingGap(ctx, content); err != nil {
 		return err
 	}
 	p.overwritten = content.ListOverwritten()
@@ -100,7 +103,7 @@ func (p *titleProbe) findMatroskaPassages(ctx context.Context, content *containe
 	if err != nil {
 		return nil, err
 	} else if size, count := p.file.Size(), p.metadata.CountMissingBytes(); p.pass != nil && p.facts.Passages == nil && count > 0 {
-		p.pass.MarkOverwritten(source.Range{Start: size, End: size + count}, "the source is truncated")
+		p.pass.MarkOverwritten(source.Range{Start: size, End: size + count}, integrity.CauseTruncated)
 	}
 	return p.facts.Passages, nil
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/media/container/avi"
+	"github.com/dimora/playhead/internal/media/container/matroska"
 	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/media/h264"
 	"github.com/dimora/playhead/internal/media/inheritance"
@@ -23,6 +25,28 @@ func (s *scanner) hasChunks() bool {
 		func(stream media.ListedStream) bool { return stream.Type != "video" }))
 	return s.video != nil && s.video.Codec != "hevc" &&
 		(description.Format == "avi" || description.Format == "mxf" && videoCount == 1 && s.lengthSize == 0)
+}
+
+// checkUnscannedChunks lets an index pass find the gaps of AVI, MXF or Matroska whose packets scanPackets does not parse.
+func (s *scanner) checkUnscannedChunks() error {
+	switch description := s.Data.Description; {
+	case s.content.pass == nil || s.hasChunks() || s.isIndexed():
+		return nil
+	case description.Format == media.FormatMatroska:
+		head, err := matroska.ReadHead(s.reader)
+		if err != nil {
+			return reader.IgnoreUnsupported(err)
+		}
+		return head.ScanGaps(s.reader, s.markMalformed)
+	case description.Format == "avi":
+		skipChunk := func(source.Range, bool) error { return nil }
+		return avi.ScanVideo(s.reader, description.ListMediaStreams()[0].Index, skipChunk, s.markMalformed)
+	case description.Format == "mxf":
+		skipElement := func(mxf.Element) error { return nil }
+		return mxf.ScanEssence(s.reader, source.Range{End: s.reader.Size()}, skipElement, s.markMalformed)
+	default:
+		return nil
+	}
 }
 
 // chunkScan reads the video of AVI or MXF, which has no timestamps.
@@ -44,7 +68,7 @@ func (s *scanner) scanChunks() (err error) {
 			}
 			return c.visitChunk(element.Range, false)
 		}, func(gap source.Range) {
-			s.essence.HasGap = true
+			s.essence.HasGap = s.essence.HasGap || gap.End < s.reader.Size()
 			s.markMalformed(gap)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/dimora/playhead/internal/media/container/integrity"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/sequential"
@@ -43,10 +44,7 @@ type Content struct {
 }
 
 // Overwritten is a readable range without valid packets.
-type Overwritten struct {
-	source.Range
-	Cause string
-}
+type Overwritten = integrity.Damage
 
 // OpenContent returns a Content whose reads go through the cache.
 func OpenContent(ctx context.Context, file source.File) *Content {
@@ -189,7 +187,7 @@ func (c *Content) MarkOverwritten(damaged source.Range, cause string) {
 	case last >= 0 && damaged.Start >= c.overwritten[last].Start && damaged.Start <= c.overwritten[last].End+maxDamageDistance:
 		c.overwritten[last].End = max(c.overwritten[last].End, damaged.End)
 	default:
-		c.overwritten = append(c.overwritten, Overwritten{damaged, cause})
+		c.overwritten = append(c.overwritten, Overwritten{Range: damaged, Cause: cause})
 	}
 }
 

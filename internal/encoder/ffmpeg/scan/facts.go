@@ -17,6 +17,7 @@ import (
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/container/mxf"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // Facts is the result of a scan of all packets.
@@ -25,6 +26,8 @@ type Facts struct {
 	Survey *mpeg.Survey
 	// Passages is the result of the matroska.PassageSearch.
 	Passages []container.Passage
+	// TrailingGap reaches from the end of the valid structure to that of the source, or is empty.
+	TrailingGap source.Range
 
 	// sizes is nil if the scan could not see the picture size of each keyframe.
 	sizes *sizeVisitor
@@ -54,7 +57,10 @@ func (t Title) ScanAll(ctx context.Context, content *Content, passages *matroska
 	if passages != nil {
 		s.visitors = append(s.visitors, func(current *packet) error { return passages.AddBlock(int(current.StreamID), current.Sample) })
 	}
-	err = s.scanPackets(ctx, sourceStart)
+	if err = s.checkUnscannedChunks(); err == nil {
+		err = s.scanPackets(ctx, sourceStart)
+	}
+	facts.TrailingGap = s.trailingGap
 	if _, hasExited := errors.AsType[*process.ExitError](err); hasExited || problem.GetCode(err) == problem.SourceDamaged {
 		facts.sizes, err = nil, nil // The encodes report what has stopped ffmpeg.
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/integrity"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -45,11 +46,18 @@ func (s *scanner) visitSample(
 	}
 	payload := source.Range{Start: sample.Offset + framingBytes, End: sample.Offset + sample.Size}
 	if size := s.reader.Size(); payload.End > size {
-		s.content.MarkOverwritten(source.Range{Start: size, End: payload.End}, "the source is truncated")
+		s.content.MarkOverwritten(source.Range{Start: size, End: payload.End}, integrity.CauseTruncated)
 		return nil
 	} else if s.current.IsVideo && !s.isOpaque {
 		if s.current.Headers, err = s.appendHeaders(s.current.Headers, s.reader, payload, sample.IsKeyframe, false); err != nil {
 			return err
+		}
+	} else if s.video == nil && s.content.pass != nil && streamIndex == s.Data.Description.Audio[0].Index {
+		head, err := s.reader.ReadRange(payload.Start, min(container.SliceHeadBytes, payload.Length()))
+		if err != nil {
+			return err
+		} else if container.IsZeroFilled(s.Data.Description.Audio[0].Codec, head) {
+			s.content.MarkOverwritten(payload, "a packet is zero-filled")
 		}
 	}
 	return s.visitCurrent()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/integrity"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -44,8 +45,8 @@ func (s *scanner) scanMPEG(start time.Duration) error {
 	if err != nil {
 		return err
 	}
-	demuxer := mpeg.Demuxer{Description: s.Data.Description, Survey: s.survey}
-	demuxer.VisitZeroRun = func(zeros source.Range) { s.content.MarkOverwritten(zeros, "a range is zero-filled") }
+	demuxer := mpeg.Demuxer{Description: s.Data.Description, Survey: s.survey, VisitGap: s.markMalformed}
+	demuxer.VisitZeroRun = func(zeros source.Range) { s.content.MarkOverwritten(zeros, integrity.CauseZeros) }
 	demuxer.Visit = func(found *container.Packet) error {
 		if len(found.Headers) > 0 {
 			return s.visitPicture(found)

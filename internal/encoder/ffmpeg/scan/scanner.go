@@ -15,6 +15,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/container"
+	"github.com/dimora/playhead/internal/media/container/integrity"
 	"github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/media/container/mpeg"
 	"github.com/dimora/playhead/internal/media/container/mxf"
@@ -65,6 +66,8 @@ type scanner struct {
 	current  packet
 	// videoTime is the Time of the latest video packet.
 	videoTime time.Duration
+	// trailingGap is that of Facts.
+	trailingGap source.Range
 }
 
 func newScanner(title Title, content *Content) *scanner {
@@ -142,8 +145,13 @@ func (s *scanner) visitCurrent() error {
 	return nil
 }
 
+// markMalformed leaves a gap at the end of the source to the caller of ScanAll, because it can be padding.
 func (s *scanner) markMalformed(gap source.Range) {
-	s.content.MarkOverwritten(gap, "the container is malformed")
+	if gap.End < s.reader.Size() {
+		s.content.MarkOverwritten(gap, integrity.CauseMalformed)
+	} else {
+		s.trailingGap = gap
+	}
 }
 
 // visitPicture passes on a video packet of a container without an index.

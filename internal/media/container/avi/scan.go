@@ -14,6 +14,7 @@ const bitmapHeaderBytes = 40
 
 // ScanVideo calls visit with the payload of each chunk of the video stream with streamIndex, after its codec configuration.
 // After malformed bytes, it passes their range to visitGap, and resumes at the next chunk of that stream.
+// A gap that reaches the end of the source starts with zeros: other bytes there can be chunks that lack their alignment.
 func ScanVideo(
 	reader *container.Reader, streamIndex int, visit func(payload source.Range, isConfiguration bool) error,
 	visitGap func(source.Range),
@@ -25,11 +26,12 @@ func ScanVideo(
 		switch offset = findNextOffset(current); {
 		case err != nil:
 		case strings.ContainsFunc(current.id, func(character rune) bool { return character < ' ' || character > '~' }):
+			isZero := current.id == "\x00\x00\x00\x00" && current.size == 0
 			offset, err = reader.FindSignature(current.offset+1, reader.Size(), []byte(idPrefix), headerBytes, func(data []byte) bool {
 				return (data[3] == 'c' || data[3] == 'b') && binary.LittleEndian.Uint32(data[idBytes:]) < container.MaxRangeBytes/8
 			})
 			// A muxer can omit the byte that aligns a chunk, or pad a list with zeros.
-			if offset-current.offset > container.PacketPrefixBytes && offset < reader.Size() {
+			if offset-current.offset > container.PacketPrefixBytes && (offset < reader.Size() || isZero) {
 				visitGap(source.Range{Start: current.offset, End: offset})
 			}
 		case strings.HasPrefix(current.id, idPrefix) && payload.Length() > 0:

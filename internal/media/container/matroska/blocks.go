@@ -25,36 +25,46 @@ var clusterSignature = binary.BigEndian.AppendUint32(nil, idCluster)
 // until it returns false. A sample starts at the flags of its block. Clusters
 // are entered without regard to their size, which a live recording leaves unknown.
 func scanBlocks(reader *container.Reader, offset int64, visit func(trackNumber int64, sample container.Sample) bool) error {
+	_, err := scanElements(reader, offset, visit)
+	return err
+}
+
+// scanElements is scanBlocks. It also returns the offset of the element at which it has stopped.
+func scanElements(
+	reader *container.Reader, offset int64, visit func(trackNumber int64, sample container.Sample) bool,
+) (validEnd int64, _ error) {
 	var clusterTime int64
 	for offset < reader.Size()-maxHeaderBytes {
+		validEnd = offset
 		next, err := readHeader(reader, offset)
 		if err != nil {
-			return err
+			return validEnd, err
 		}
 		if offset = next.offset; next.id == idCluster {
 			continue
 		}
 		if offset = next.getEnd(); offset > reader.Size() {
 			if next.id == idSimpleBlock || next.id == idBlockGroup || next.id == idCues {
-				return nil // The recording was interrupted.
+				return validEnd, nil // The recording was interrupted.
 			}
-			return fmt.Errorf("%w: element %#x at offset %d exceeds the file", container.ErrUnsupported, next.id, next.offset)
+			return validEnd,
+				fmt.Errorf("%w: element %#x at offset %d exceeds the file", container.ErrUnsupported, next.id, next.offset)
 		}
 		switch next.id {
 		case idTimestamp:
 			data, err := reader.ReadRange(next.offset, next.size)
 			if err != nil {
-				return err
+				return validEnd, err
 			}
 			clusterTime = int64(container.ParseUint(data))
 		case idSimpleBlock, idBlockGroup:
 			trackNumber, sample, err := readBlock(reader, next)
 			if sample.PTS += clusterTime; err != nil || !visit(trackNumber, sample) {
-				return err
+				return validEnd, err
 			}
 		}
 	}
-	return nil
+	return offset, nil
 }
 
 // readBlock parses a SimpleBlock or BlockGroup. The PTS is relative to the cluster.

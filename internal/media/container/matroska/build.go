@@ -103,8 +103,8 @@ func buildFileHeader(timestampScale int64, entry element) []byte {
 		buildElement(idTracks, buildElement(idTrackEntry, entry)))
 }
 
-// ReadMetadata reads the header and the cues. It returns container.ErrUnsupported for other formats.
-func ReadMetadata(reader *container.Reader) (*Metadata, error) {
+// ReadHead is ReadMetadata for only the elements before the first cluster.
+func ReadHead(reader *container.Reader) (*Metadata, error) {
 	file := &Metadata{fileSize: reader.Size(), elements: map[uint64]element{}}
 	for {
 		start := file.firstCluster
@@ -115,7 +115,7 @@ func ReadMetadata(reader *container.Reader) (*Metadata, error) {
 		if file.firstCluster == 0 && next.id != idEBML {
 			return nil, fmt.Errorf("%w: no EBML header", container.ErrUnsupported)
 		} else if next.id == idCluster {
-			break
+			return file, nil
 		}
 		file.firstCluster = next.getEnd()
 		if next.id == idSegment {
@@ -125,8 +125,16 @@ func ReadMetadata(reader *container.Reader) (*Metadata, error) {
 			}
 		}
 	}
+}
+
+// ReadMetadata reads the header and the cues. It returns container.ErrUnsupported for other formats.
+func ReadMetadata(reader *container.Reader) (*Metadata, error) {
+	file, err := ReadHead(reader)
+	if err != nil {
+		return nil, err
+	}
 	hasLeadingCues := file.elements[idCues] != nil
-	err := file.readListedElements(reader)
+	err = file.readListedElements(reader)
 	if file.hasTrailingCues = !hasLeadingCues && file.elements[idCues] != nil; errors.Is(err, container.ErrUnsupported) {
 		// The seek head of a truncated recording points into the one that was appended to it.
 		search := fileSearch{reader: reader, position: file.firstCluster}

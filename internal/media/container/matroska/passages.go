@@ -29,6 +29,14 @@ func isEBMLHeader(data []byte) bool {
 // IsLive reports whether the segment does not state its size.
 func (m *Metadata) IsLive() bool { return m.segmentEnd == unknownSize }
 
+// GetDeclaredSize returns the end of the segment, or 0 if it is live.
+func (m *Metadata) GetDeclaredSize() int64 {
+	if m.IsLive() {
+		return 0
+	}
+	return m.segmentEnd
+}
+
 // CountMissingBytes returns by how much the declared size of the segment exceeds the source.
 func (m *Metadata) CountMissingBytes() int64 {
 	if m.IsLive() || m.hasTrailingCues {

@@ -48,6 +48,7 @@ func (i *Index) FindScanStart(reader *container.Reader, loadPage container.PageL
 
 // ScanBlocks calls visit for each block from the cluster at offset on, with the index of its stream, or -1. A sample
 // starts at the flags of its block. After malformed bytes, it passes their range to visitGap, and resumes at the next cluster.
+// A gap can reach the end of the source.
 func (i *Index) ScanBlocks(
 	reader *container.Reader, offset int64, visit func(streamIndex int, sample container.Sample) error, visitGap func(source.Range),
 ) error {
@@ -58,7 +59,7 @@ func (i *Index) ScanBlocks(
 	for {
 		var visitErr error
 		end := offset + 1
-		err := scanBlocks(reader, offset, func(trackNumber int64, sample container.Sample) bool {
+		validEnd, err := scanElements(reader, offset, func(trackNumber int64, sample container.Sample) bool {
 			end, visitErr = sample.Offset+sample.Size, visit(streamIndexes[trackNumber]-1, sample)
 			return visitErr == nil
 		})
@@ -66,11 +67,19 @@ func (i *Index) ScanBlocks(
 			return cmp.Or(err, visitErr)
 		}
 		cluster, err := searchCluster(reader, end, reader.Size())
-		if offset = cluster.Offset; err != nil || offset >= reader.Size() {
+		if offset = cluster.Offset; err != nil {
 			return err
+		} else if offset >= reader.Size() {
+			visitGap(source.Range{Start: validEnd, End: reader.Size()})
+			return nil
 		}
 		visitGap(source.Range{Start: end, End: offset})
 	}
+}
+
+// ScanGaps is ScanBlocks without its blocks, for a file that has no Index.
+func (m *Metadata) ScanGaps(reader *container.Reader, visitGap func(source.Range)) error {
+	return m.newIndex().ScanBlocks(reader, m.firstCluster, func(int, container.Sample) error { return nil }, visitGap)
 }
 
 // AwaitsLongCues reports whether a search can miss a subtitle that a Survey would find.

@@ -30,6 +30,8 @@ type Demuxer struct {
 	Visit func(*container.Packet) error
 	// VisitZeroRun, if set, receives each zero-filled range between two packets.
 	VisitZeroRun func(source.Range)
+	// VisitGap, if set, receives each other long range without packets, and any that follows the last packet.
+	VisitGap func(source.Range)
 	// Survey, if set, must have had no other bytes.
 	Survey *Survey
 
@@ -40,6 +42,8 @@ type Demuxer struct {
 	// previousEnd is the end of the last packet, or 0. hasZeroRun means that a zero-filled range follows it.
 	previousEnd int64
 	hasZeroRun  bool
+	// startOffset is the argument of Scan.
+	startOffset int64
 	// hasStarted means that the video has had a PES header.
 	hasStarted bool
 	packet     container.Packet
@@ -48,6 +52,7 @@ type Demuxer struct {
 // Scan reads content from the first packet after offset up to its end, or up to an error of Visit.
 func (d *Demuxer) Scan(content *io.SectionReader, offset int64) error {
 	d.videoID, d.splitter, d.packetSize, d.previousEnd, d.hasStarted = unknownStreamID, nil, 0, 0, false
+	d.startOffset = offset
 	if video := d.Description.Video; video != nil {
 		if d.splitter = container.NewPictureSplitter(video.Codec, d.visitPacket); d.splitter != nil {
 			d.videoID = video.ID
@@ -75,10 +80,22 @@ func (d *Demuxer) Scan(content *io.SectionReader, offset int64) error {
 		}
 		data, offset = data[min(position, len(data)):], offset+int64(position)
 	}
+	if d.VisitGap != nil && d.previousEnd > 0 && d.previousEnd < content.Size() {
+		d.VisitGap(source.Range{Start: d.previousEnd, End: content.Size()})
+	}
 	if d.splitter == nil {
 		return nil
 	}
 	return d.splitter.Flush()
+}
+
+// reportGap passes VisitGap the range before the packet at offset, unless endGap reports it.
+// Before the first packet, only zeros are no header of a recorder.
+func (d *Demuxer) reportGap(offset int64) {
+	isFirst := d.previousEnd == 0
+	if d.VisitGap != nil && offset-max(d.previousEnd, d.startOffset) >= minProgramZeroRunBytes && d.hasZeroRun == isFirst {
+		d.VisitGap(source.Range{Start: d.previousEnd, End: offset})
+	}
 }
 
 func (d *Demuxer) visitPacket(packet *container.Packet) error {
@@ -141,7 +158,7 @@ func (d *Demuxer) scanTransportWindow(data []byte, offset int64, end int) (posit
 			}
 			if d.skipBytes(data[start:min(position+zeroRunBytes*(1-min(size, 1)), len(data))]); size == 0 {
 				return position, nil
-			} else if d.hasZeroRun {
+			} else if d.reportGap(offset + int64(position)); d.hasZeroRun {
 				err = d.endGap(offset+int64(position), zeroRunBytes)
 			}
 		}
@@ -177,7 +194,7 @@ func (d *Demuxer) scanProgramWindow(data []byte, offset int64, end int) (positio
 		if position += distance; position+packetPrefixBytes > len(data) || data[position+3] <= packStartID {
 			position += len(startCodePrefix)
 			continue
-		} else if d.hasZeroRun {
+		} else if d.reportGap(offset + int64(position)); d.hasZeroRun {
 			err = d.endGap(offset+int64(position), minProgramZeroRunBytes)
 		}
 		packet := data[position:min(position+packetPrefixBytes+int(binary.BigEndian.Uint16(data[position+4:])), len(data))]

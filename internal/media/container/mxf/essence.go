@@ -21,6 +21,8 @@ var (
 	labelPrefix = []byte{0x06, 0x0E, 0x2B, 0x34}
 	// essenceInfixes are bytes 8 to 11 of the key of an essence element: in the generic container, and as Avid writes it.
 	essenceInfixes = [][]byte{{0x0D, 0x01, 0x03, 0x01}, {0x0E, 0x04, 0x03, 0x01}}
+	// footerInfix is bytes 8 to 13 of the key of a footer partition.
+	footerInfix = []byte{0x0D, 0x01, 0x02, 0x01, 0x01, 0x04}
 	// pictureItemTypes are byte 12 of that key, for the picture and the compound item.
 	pictureItemTypes = []byte{0x05, 0x15, 0x18}
 )
@@ -41,6 +43,13 @@ func isEssenceKey(key []byte) bool {
 // HasSignature reports whether head, the start of a file, is that of MXF without a run-in.
 func HasSignature(head []byte) bool { return bytes.HasPrefix(head, labelPrefix) }
 
+// ParseFooterOffset returns the offset of the footer partition that the start of a file states, or 0. head has 64 bytes.
+func ParseFooterOffset(head []byte) int64 {
+	const fieldOffset, fieldBytes = 24, 8
+	_, size := parseLength(head[keyBytes:][:maxLengthBytes])
+	return int64(container.ParseUint(head[keyBytes+size+fieldOffset:][:fieldBytes]) % (1 << 62))
+}
+
 // parseLength returns the value of the BER length at the start of data, and its size, which is 0 if it is invalid.
 func parseLength(data []byte) (length int64, size int) {
 	if data[0] < 0x80 {
@@ -53,7 +62,9 @@ func parseLength(data []byte) (length int64, size int) {
 
 // ScanEssence calls visit with each element that starts in scanned. Clip wrapping puts all frames into one.
 // After malformed bytes, it passes their range to visitGap, and resumes at the next element.
+// A gap can reach the end of the source, unless it follows the footer.
 func ScanEssence(reader *container.Reader, scanned source.Range, visit func(Element) error, visitGap func(source.Range)) error {
+	hasFooter := false
 	for offset := scanned.Start; offset+keyBytes < scanned.End; {
 		data, err := reader.ReadAtMost(offset, keyBytes+maxLengthBytes)
 		if err != nil {
@@ -63,11 +74,13 @@ func ScanEssence(reader *container.Reader, scanned source.Range, visit func(Elem
 		value := source.Range{Start: offset + keyBytes + int64(size)}
 		if value.End = min(value.Start+length, reader.Size()); size == 0 || !bytes.HasPrefix(data, labelPrefix) {
 			value.End, err = reader.FindSignature(offset+1, reader.Size(), labelPrefix, keyBytes, isEssenceKey)
-			if offset > 0 && value.End < reader.Size() { // A run-in can precede the first partition.
+			if offset > 0 && (value.End < reader.Size() || !hasFooter) { // A run-in can precede the first partition.
 				visitGap(source.Range{Start: offset, End: value.End})
 			}
 		} else if isEssenceKey(data) && value.Length() > 0 {
 			err = visit(Element{value, offset, binary.BigEndian.Uint32(data[12:]), data[12] != soundItemType})
+		} else {
+			hasFooter = hasFooter || bytes.HasPrefix(data[8:], footerInfix)
 		}
 		if offset = value.End; err != nil {
 			return err
