@@ -13,11 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/wait"
 )
-
-// While remuxes are in progress, a pass sleeps passIdleRatio times as long as it has worked, up to maxPassPause at a time.
-const passIdleRatio, maxPassPause = 3, 200 * time.Millisecond
 
 // indexPass is the state of one claim for an index pass.
 type indexPass struct {
@@ -98,7 +94,8 @@ func (p *indexPass) readSource(ctx context.Context, stored *segment.Manifest) (e
 	}
 	if p.probe.Manifest == nil || (p.adopted == nil) != (stored == nil) || stored != nil && stored.Index != p.adopted.Index {
 		readFile := func(prober encoder.Encoder, file source.File) (encoder.Probe, error) {
-			result, err := indexSource(ctx, prober, p.task.Title, file, p.newPacer(ctx))
+			paced := &pacedFile{File: file, executor: e, suspension: p.task.Suspension, resumedAt: time.Now()}
+			result, err := indexSource(ctx, prober, p.task.Title, paced, func(int64) error { return paced.yieldToPlayback(ctx) })
 			return result.Probe, err
 		}
 		probe, err := e.probeWithOrigin(ctx, p.task, p.name, prober, readFile)
@@ -110,19 +107,6 @@ func (p *indexPass) readSource(ctx context.Context, stored *segment.Manifest) (e
 		p.probe, p.adopted = probe, stored
 	}
 	return cloneProbe(p.probe)
-}
-
-// newPacer returns the progress function of one read, which blocks while other work needs the core.
-func (p *indexPass) newPacer(ctx context.Context) func(offset int64) error {
-	resumedAt := time.Now()
-	return func(int64) error {
-		if p.executor.remuxCount.Load() > 0 { // They take no slot, and so cannot preempt the pass.
-			_ = wait.Sleep(ctx, min(passIdleRatio*time.Since(resumedAt), maxPassPause))
-		}
-		err := p.task.Suspension.WaitUntilResumed(ctx)
-		resumedAt = time.Now()
-		return err
-	}
 }
 
 // storeProbe reads the source, and returns the manifest in effect once the store has all that the version can use of the result.

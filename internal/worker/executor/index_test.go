@@ -137,6 +137,38 @@ func TestAPassWaitsWhileItIsSuspendedAndLeavesDamageToASecondWorker(t *testing.T
 	})
 }
 
+// rereadingEncoder reads the source once more after the last report of progress, as the check of a gained track does.
+type rereadingEncoder struct {
+	fake.Encoder
+	beforeRead, afterRead func()
+}
+
+func (e rereadingEncoder) IndexSource(
+	ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(int64) error,
+) (encoder.IndexResult, error) {
+	result, err := e.Encoder.IndexSource(ctx, title, file, reportProgress)
+	e.beforeRead()
+	defer e.afterRead()
+	_, _ = file.ReadAt(ctx, make([]byte, 1), 0)
+	return result, err
+}
+
+func TestEveryReadOfASuspendedPassWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		task, _, published := newTestTask(segment.TrackIndexRecord, 1)
+		task.Suspension = &encoder.Suspension{}
+		startTime := time.Now()
+		time.AfterFunc(time.Hour, func() { task.Suspension.SetSuspended(false) })
+		executor := New(Config{Catalog: fake.Catalog{}, Profile: testProfile, Store: newRestorableStore(), Encoder: rereadingEncoder{
+			beforeRead: func() { task.Suspension.SetSuspended(true) },
+			afterRead:  func() { require.Equal(t, time.Hour, time.Since(startTime)) },
+		}})
+		defer executor.Close()
+		require.NoError(t, executor.Execute(t.Context(), task))
+		require.NoError(t, <-published)
+	})
+}
+
 func TestTheRecordOfASyntheticTitleSaysWhetherItIsSlow(t *testing.T) {
 	for name, test := range map[string]struct {
 		settings profile.Settings
