@@ -40,6 +40,7 @@ func (r *Resolver) FindSubtitleVersion(ctx context.Context, title segment.TitleR
 func (r *Resolver) findSubtitleGeneration(
 	ctx context.Context, first segment.TitleRef, manifest Manifest,
 ) (segment.TitleRef, error) {
+	epoch := r.config.Store.GetEpoch()
 	open, err := r.findOpenGeneration(ctx, first)
 	if err != nil {
 		return open, err
@@ -48,7 +49,7 @@ func (r *Resolver) findSubtitleGeneration(
 	if storedErr != nil || !manifest.IsIndexed() || stored.IsIndexed() || stored.Duration == manifest.Duration {
 		return open, nil //nolint:nilerr // The caller reads the manifest again.
 	}
-	cause := storeclient.Content{Data: []byte("has another duration")}
+	cause := storeclient.Content{Data: []byte("has another duration"), Epoch: &epoch}
 	if _, _, err := r.config.Store.PublishContent(ctx, open.Key(segment.TrackSuperseded, 0), cause); err != nil {
 		return open, err
 	}
