@@ -148,7 +148,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		SendBudget: sendBudget, Contacts: contacts, RequiresIndex: config.RequiresIndex, DeliveryKeys: config.DeliveryKeys,
 		TitleIndex: titleIndex, Monitor: monitor, Forecast: forecast, AccessLog: accessLog, TrustedProxies: trustedProxies,
 	}
-	addJobs(componentContext, &api, config.Store, &failures)
+	addJobs(componentContext, &api, config.Store, config.Profile, &failures)
 	components.Go(func() { api.Jobs.Run(componentContext) })
 	return serveAPI(ctx, n, config, api, newReadinessCheck(ctx, contacts, router, config.Store, view.IsCutOff))
 }

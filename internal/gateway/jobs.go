@@ -34,10 +34,10 @@ func (s jobSource) ListDirectory(ctx context.Context, directory, after string) (
 }
 
 // addJobs sets api.Preparer and api.Jobs, which the caller must run until ctx is done.
-func addJobs(ctx context.Context, api *httpapi.Config, store *storeclient.Client, failures *prepare.Failures) {
+func addJobs(ctx context.Context, api *httpapi.Config, store *storeclient.Client, profile string, failures *prepare.Failures) {
 	api.Preparer = prepare.New(ctx, prepare.Config{
 		Titles: api.Titles, View: api.View, StateDemand: api.Sessions.StateDemand, Failures: failures,
-		IsSourceReadable: api.Monitor.IsSourceReadable,
+		IsSourceReadable: api.Monitor.IsSourceReadable, Profile: profile,
 	})
 	api.Jobs = jobs.NewManager(jobs.Config{
 		Store: store, Source: jobSource{api}, Logger: api.Logger, ProcessTitle: api.Preparer.ProcessTitle,

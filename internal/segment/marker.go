@@ -21,6 +21,9 @@ const (
 	TrackMounts Track = 0x018
 )
 
+// FullProbeCause is the object in TrackSuperseded of a version whose sampled probe has missed something in the source.
+const FullProbeCause = "needs a full probe"
+
 // ErrSuperseded means that new segments would not match the stored ones of a version.
 // A worker whose task fails with it publishes TrackSuperseded.
 var ErrSuperseded = errors.New("the title needs a new version")

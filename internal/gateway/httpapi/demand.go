@@ -42,7 +42,7 @@ func (s *server) putDemand(c *call) error {
 		return s.deferStatement(c, retryDelay)
 	}
 	c.trace.EnterStage(stage.Title)
-	title, manifest, err := s.resolvePlayableVersion(c)
+	title, manifest, err := s.resolveWithTracks(c, document.Rendition, document.Audio)
 	if err := cmp.Or(context.Cause(c.cluster), err); err != nil {
 		return err
 	}

@@ -40,7 +40,32 @@ func (s *server) resolvePlayableVersion(c *call) (segment.TitleRef, titles.Manif
 	return segment.TitleRef{}, titles.Manifest{}, context.Cause(c.getContext())
 }
 
-// requireIndex holds a request for an object of the call's version, with RequiresIndex, until a pass has read its title.
+// requireIndexUnlessReady is requireIndex for the segment at key or, if that is nil, for an init segment.
+// What is ready plays without a pass, unless one has found the output of its version wrong.
+func (s *server) requireIndexUnlessReady(c *call, key *segment.Key) error {
+	if !s.RequiresIndex {
+		return nil
+	}
+	manifest, err := s.Titles.GetManifest(c.getContext(), c.titleID, c.version, func() error { return model.ErrNotFound })
+	if errors.Is(err, model.ErrNotFound) || err == nil && key != nil && !s.isSegmentReady(c, manifest, *key) {
+		return s.requireIndex(c)
+	} else if err != nil {
+		return err
+	}
+	return s.Preparer.CheckOutput(c.getContext(), c.titleID, c.version, manifest)
+}
+
+func (s *server) isSegmentReady(c *call, manifest titles.Manifest, key segment.Key) bool {
+	title := s.View.AcquireTitle(c.titleID, key.Title)
+	defer title.Release()
+	track := manifest.FindTrack(key.Track)
+	if track != nil && key.Track.IsAligned() && key.Index < manifest.GetTimeline(track).CountSegments() {
+		return findMissingAligned(title, manifest.Manifest, track, key.Index) > key.Index
+	}
+	return title.IsReady(key.Track, key.Index)
+}
+
+// requireIndex holds a request for a playlist or a new segment, with RequiresIndex, until a pass has read its title.
 func (s *server) requireIndex(c *call) error {
 	if !s.RequiresIndex {
 		return nil

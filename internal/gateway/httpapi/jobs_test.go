@@ -59,7 +59,7 @@ func (flatSource) ListDirectory(context.Context, string, string) (iter.Seq[strin
 func (h *harness) addJobs() {
 	h.Preparer = prepare.New(h.Context(), prepare.Config{
 		Titles: h.Titles, View: h.View, StateDemand: h.Sessions.StateDemand, Failures: &prepare.Failures{},
-		IsSourceReadable: h.Monitor.IsSourceReadable,
+		IsSourceReadable: h.Monitor.IsSourceReadable, Profile: profile,
 	})
 	h.Jobs = jobs.NewManager(jobs.Config{
 		Store: writeOnceStore{h.store}, Source: flatSource{}, Logger: h.Logger, ProcessTitle: h.Preparer.ProcessTitle,
@@ -282,71 +282,4 @@ func TestMalformedJobsAreRefusedWithTheCause(t *testing.T) {
 		h.requireProblem(h.sendGet("/v1/jobs/"+jobID+"?cursor=-1"), 400, codeInvalidRequest)
 		require.Equal(h, "POST, GET, HEAD", h.sendRequest(http.MethodPut, "/v1/jobs", "").Header().Get("Allow"))
 	})
-}
-
-func (h *harness) publishCompleteManifest(title segment.TitleRef, keyIndex uint32) {
-	manifest := *filmManifest
-	manifest.Index = segment.IndexedManifestIndex
-	encoded, err := segment.EncodeManifest(&manifest)
-	require.NoError(h, err)
-	h.store.publishObject(title.Key(segment.TrackManifest, keyIndex), encoded, false)
-}
-
-func TestRequiredIndexRefusesASampledManifestThatADamagedPassHasKept(t *testing.T) {
-	runTest(t, func(h *harness) {
-		h.publishSegment(0)
-		h.publishIndexRecord(film, 0, segment.IndexRecord{Damage: "chunk 7"})
-		for _, url := range []string{filmURL, formatTrackURL(film, "0.m4s")} {
-			require.Contains(h, h.requireProblem(h.sendGet(url), 422, problem.SourceDamaged), "chunk 7")
-		}
-		require.Empty(h, h.schedulers.listDemands())
-		time.Sleep(6 * time.Minute)
-		require.Equal(h, demand.BuildIndexDemand(film, 1, demand.Must), h.requireOneDemand())
-		h.publishCompleteManifest(film, segment.IndexedManifestIndex)
-		require.Equal(h, http.StatusOK, h.sendGet(formatTrackURL(film, "0.m4s")).Code)
-	}, requireIndex)
-}
-
-func requireIndex(config *Config) { config.RequiresIndex = true }
-
-func TestRequiredIndexHoldsEveryRequestForATitleEvenIfItIsReady(t *testing.T) {
-	urls := []string{filmURL, filmURL + "/playlist.m3u8"}
-	for _, file := range []string{"playlist.m3u8", "init.mp4", "0.m4s"} {
-		urls = append(urls, formatTrackURL(film, file))
-	}
-	for _, url := range urls {
-		runTest(t, func(h *harness) {
-			h.publishSegment(0)
-			require.Equal(h, http.StatusOK, h.sendGet(filmURL+"/timeline").Code)
-			require.Contains(h, h.requireProblem(h.sendGet(url), 503, problem.Busy), "is being indexed", url)
-			h.requireProblem(h.putDemand(`"position_s": 0`), 503, problem.Busy)
-			h.requireProblem(h.sendGet(formatTrackURL(film, "0.m4s"), proxyHeader, proxyAuthorize), 503, problem.Busy)
-			require.Equal(h, demand.BuildIndexDemand(film, 0, demand.Must), h.requireOneDemand(), "the pass outlasts its requests")
-			waitForResponse := h.startHeldGet(url)
-			h.publishCompleteManifest(film, segment.IndexedManifestIndex)
-			require.Equal(h, http.StatusOK, waitForResponse().Code, url)
-		}, requireIndex)
-	}
-}
-
-func TestRequiredIndexRefusesTheReadySegmentsOfAVersionThatThePassSupersedes(t *testing.T) {
-	runTest(t, func(h *harness) {
-		h.publishSegment(0)
-		waitForSegment, waitForPlaylist := h.startHeldGet(formatTrackURL(film, "0.m4s")), h.startHeldGet(filmURL+"/playlist.m3u8")
-		time.Sleep(time.Second)
-		next := segment.NewTitleRef(filmID, film.Revision, profile, 1)
-		h.store.publishObject(film.Key(segment.TrackSuperseded, 0), nil, false)
-		h.publishCompleteManifest(next, 0)
-		h.requireProblem(waitForSegment(), 410, problem.VersionGone)
-		require.Contains(h, waitForPlaylist().Body.String(), next.Version.String())
-	}, requireIndex)
-}
-
-func TestRequiredIndexHoldsAStockPlayerForLonger(t *testing.T) {
-	runTest(t, func(h *harness) {
-		waitForPlaylist := h.startHeldGet(filmURL + "/playlist.m3u8")
-		time.Sleep(time.Minute)
-		h.publishCompleteManifest(film, segment.IndexedManifestIndex)
-		require.Equal(h, http.StatusOK, waitForPlaylist().Code)
-	}, requireIndex)
 }

@@ -12,7 +12,22 @@ import (
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
+
+// A gateway that has just started may not know the workers for workerDiscoveryTimeout.
+const workerDiscoveryTimeout, workerPollInterval = 5 * time.Second, 20 * time.Millisecond
+
+// canOfferOriginal is delivery.Originals.CanOffer, but first waits for the workers after a start. A player keeps its playlist.
+func (s *server) canOfferOriginal(c *call, title segment.TitleRef, manifest titles.Manifest) bool {
+	for !s.originals.CanOffer(title, manifest) {
+		if manifest.FindTrack(segment.TrackOriginal) == nil || time.Since(s.startedAt) >= workerDiscoveryTimeout ||
+			wait.Sleep(c.getContext(), workerPollInterval) != nil {
+			return false
+		}
+	}
+	return true
+}
 
 // fetchCopiedSegment returns a segment of a copied track. It involves no scheduler.
 func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment.Key) (*storeview.Object, error) {

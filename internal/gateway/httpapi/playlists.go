@@ -13,6 +13,7 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/sessions"
+	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -29,17 +30,23 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 	}
 	s.observePlaylist(c)
 	s.setSubtitleVersion(c, segment.TitleVersion{}) // The player starts again, with the current subtitles.
-	title, manifest, err := s.resolveAllTracks(c, s.resolvePlayableVersion)
+	selection, resolve := playlist.Selection(path.Base(c.request.URL.Path)), s.resolvePlayableVersion
+	if selection == playlist.SelectOriginal {
+		resolve = func(c *call) (segment.TitleRef, titles.Manifest, error) {
+			return s.resolveWithTracks(c, segment.TrackOriginal.String())
+		}
+	}
+	title, manifest, err := s.resolveAllTracks(c, resolve)
 	if err != nil {
 		return err
 	}
-	selection := playlist.Selection(path.Base(c.request.URL.Path))
 	if selection == playlist.SelectOriginal && manifest.FindTrack(segment.TrackOriginal) == nil {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
 	}
 	mayNotPlay := (manifest.Original.IsRotated || manifest.Original.HasOverlaps) && isApplePlayer(c.request.UserAgent())
-	if selection != playlist.SelectOriginal && (mayNotPlay || !s.originals.CanOffer(title, manifest)) {
+	if selection != playlist.SelectOriginal && selection != playlist.SelectEncoded &&
+		(mayNotPlay || !s.canOfferOriginal(c, title, manifest)) {
 		selection = playlist.SelectEncoded
 	}
 	setPlaylistHeaders(c)

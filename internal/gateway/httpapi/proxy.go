@@ -48,12 +48,17 @@ func (c *call) getTimeout() time.Duration {
 
 // authorizeSegment makes the checks of a request for a segment, and moves its session's playhead, without reading it.
 func (s *server) authorizeSegment(c *call) error {
+	var segmentKey *segment.Key
 	if c.request.PathValue("file") != "" {
-		if err := s.observeCachedRequest(c); err != nil {
+		key, err := s.observeSegmentRequest(c)
+		if err == nil {
+			err = s.observeCachedRequest(c, key)
+		}
+		if segmentKey = &key; err != nil {
 			return err
 		}
 	}
-	if err := s.requireIndex(c); err != nil {
+	if err := s.requireIndexUnlessReady(c, segmentKey); err != nil {
 		return err
 	}
 	manifest, err := s.getManifest(c, c.version)
@@ -74,11 +79,10 @@ func (s *server) authorizeSegment(c *call) error {
 	return nil
 }
 
-func (s *server) observeCachedRequest(c *call) error {
-	key, err := s.observeSegmentRequest(c)
+func (s *server) observeCachedRequest(c *call, key segment.Key) error {
 	mayStartPlayback := !c.hasPlayed && c.session.Name != "" && key.Track.Kind() == segment.KindVideo
-	if err != nil || !key.Track.IsAligned() && !mayStartPlayback {
-		return err
+	if !key.Track.IsAligned() && !mayStartPlayback {
+		return nil
 	}
 	manifest, track, err := s.findSegment(c, key)
 	if err != nil {

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,7 +42,7 @@ func (s *server) getSegment(c *call) error {
 	if err := s.requireStartedSession(c); err != nil {
 		return err
 	}
-	if err := s.requireIndex(c); err != nil {
+	if err := s.requireIndexUnlessReady(c, &key); err != nil {
 		return err
 	}
 	// A session is admitted even for a cached segment, because it needs the next ones too.
@@ -57,7 +56,7 @@ func (s *server) getSegment(c *call) error {
 	c.trace.EnterStage(stage.Fetch)
 	object, err := s.fetchSegment(c, title, key)
 	if err != nil {
-		if (!c.heldAt.IsZero() || key.Track.IsCopied()) && !errors.Is(err, storeview.ErrEpochEnded) {
+		if !c.heldAt.IsZero() || key.Track.IsCopied() {
 			err = s.explainWorkerFailure(c, key.Title.Version, err)
 		}
 		return err
@@ -178,7 +177,7 @@ func (s *server) getInitSegment(c *call) error {
 	key, err := parseTrackPath(c)
 	if err != nil {
 		return err
-	} else if err := s.requireIndex(c); err != nil {
+	} else if err := s.requireIndexUnlessReady(c, nil); err != nil {
 		return err
 	}
 	manifest, track, err := s.findTrack(c, key)

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/playlist"
+	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titleindex"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/gateway/viewer"
@@ -237,7 +239,8 @@ func (s *server) selectVersion(c *call, text string) error {
 // explainWorkerFailure compares a worker's view of the source with this gateway's, which decides whether a version has ended.
 func (s *server) explainWorkerFailure(c *call, version segment.Version, failure error) error {
 	code := problem.GetCode(failure)
-	if code != problem.VersionGone && code != problem.SourceUnavailable {
+	if code != problem.VersionGone && code != problem.SourceUnavailable ||
+		errors.Is(failure, storeview.ErrPurged) || errors.Is(failure, storeview.ErrEpochEnded) { // The store has confirmed these.
 		return failure
 	}
 	s.Titles.InvalidateRevision(c.titleID)
@@ -260,9 +263,33 @@ func parseTrackPath(c *call) (segment.Key, error) {
 	return c.version.Key(track, 0), nil
 }
 
+// confirmTrack returns manifest, that of version, unless it lacks track and a later one can add that.
+func (s *server) confirmTrack(
+	c *call, version segment.TitleVersion, manifest titles.Manifest, track segment.Track,
+) (titles.Manifest, error) {
+	if (track.IsCopied() || track.IsAligned()) && manifest.FindTrack(track) == nil {
+		return s.Titles.ConfirmManifest(c.getContext(), c.titleID, version, manifest)
+	}
+	return manifest, nil
+}
+
+// resolveWithTracks is resolvePlayableVersion for a call that fails unless the manifest has the tracks with names.
+func (s *server) resolveWithTracks(c *call, names ...string) (segment.TitleRef, titles.Manifest, error) {
+	title, manifest, err := s.resolvePlayableVersion(c)
+	for _, name := range names {
+		if track, parseErr := segment.ParseTrack(name); parseErr == nil && err == nil {
+			manifest, err = s.confirmTrack(c, title.TitleVersion, manifest, track)
+		}
+	}
+	return title, manifest, err
+}
+
 // findTrack returns the manifest of the version in key, and the description of its track.
 func (s *server) findTrack(c *call, key segment.Key) (titles.Manifest, *segment.TrackInfo, error) {
 	manifest, err := s.getManifest(c, key.Title)
+	if err == nil {
+		manifest, err = s.confirmTrack(c, key.Title, manifest, key.Track)
+	}
 	if err != nil {
 		return manifest, nil, err
 	}

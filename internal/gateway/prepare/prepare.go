@@ -37,6 +37,8 @@ type Config struct {
 	StateDemand      func(demand.Demand) (withdraw func())
 	Failures         *Failures
 	IsSourceReadable func() bool
+	// Profile is the encoding profile of the cluster's workers.
+	Profile string
 }
 
 // Preparer is safe for concurrent use.

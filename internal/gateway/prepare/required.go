@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
+	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
@@ -20,7 +21,8 @@ const (
 	damageRecheckInterval = 5 * time.Minute
 )
 
-// HasCompleteProbe reports whether the manifest of a version of title id is that of an index pass. It precedes the record.
+// HasCompleteProbe reports whether the manifest of a version of title id is that of an index pass, which precedes the record,
+// or one of all packets that a pass has kept. A subtitle version has the result of its parent.
 func (p *Preparer) HasCompleteProbe(ctx context.Context, id string, version segment.TitleVersion) (bool, error) {
 	manifest, err := p.Titles.GetManifest(ctx, id, version, func() error { return model.ErrNotFound })
 	if errors.Is(err, model.ErrNotFound) {
@@ -30,8 +32,28 @@ func (p *Preparer) HasCompleteProbe(ctx context.Context, id string, version segm
 	}
 	readiness := p.View.AcquireTitle(id, version)
 	defer readiness.Release()
+	probed := segment.TitleRef{ID: id, Revision: manifest.Origin.Revision, Generation: manifest.Origin.Generation}
+	if parent, hasParent := probed.FindParentVersion(p.Profile); hasParent {
+		return p.HasCompleteProbe(ctx, id, parent.TitleVersion)
+	}
 	// The manifests of a source.Describer are not stored.
-	return !readiness.IsReady(segment.TrackManifest, 0) && countRecords(readiness) > 0, nil
+	return countRecords(readiness) > 0 && (!readiness.IsReady(segment.TrackManifest, 0) || manifest.IsComplete()), nil
+}
+
+// CheckOutput fails with problem.VersionGone if a read of the source has contradicted manifest, that of a version of title id.
+// An edit of the source, a repaired chunk or an upgrade ends a version without that.
+func (p *Preparer) CheckOutput(ctx context.Context, id string, version segment.TitleVersion, manifest titles.Manifest) error {
+	readiness := p.View.AcquireTitle(id, version)
+	defer readiness.Release()
+	if !readiness.IsReady(segment.TrackSuperseded, 0) || manifest.IsObsolete() || manifest.IsIndexed() {
+		return nil
+	}
+	cause, err := readiness.Fetch(ctx, version.Key(segment.TrackSuperseded, 0), func() error { return model.ErrNotFound })
+	if err == nil && string(cause.Data) == segment.FullProbeCause && !manifest.IsComplete() && !manifest.HasUnreadRanges() {
+		return problem.Errorf(problem.VersionGone,
+			"a read of the whole source of title %q gives other output than this version: get the title again for its new URLs", id)
+	}
+	return err
 }
 
 // WaitForIndex has title, which lacks a complete probe, indexed ahead of all jobs. The caller must check the result again.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -121,7 +122,10 @@ func (t *Title) loadCopies(
 	}
 	// Readiness can lag, so the store may have the object even if the remux failed.
 	stored, readErr := t.view.readStored(ctx, key, nil)
-	if readErr != nil {
+	isUnconfirmed := problem.GetCode(err).IsPermanent() && readErr != nil && !errors.Is(readErr, model.ErrNotFound)
+	if isUnconfirmed || errors.Is(readErr, ErrPurged) { // Only the store can make a failure final.
+		return nil, false, readErr
+	} else if readErr != nil {
 		return nil, false, cmp.Or(err, readErr)
 	}
 	copies, decodeErr := segment.DecodeCopies(key.Track, stored.Data, stored.Digest)

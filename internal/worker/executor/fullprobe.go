@@ -16,7 +16,7 @@ import (
 
 // The stored causes of a version that encoder.ErrNeedsFullProbe or media.ErrUnreplaceable has superseded.
 const (
-	fullProbeCause     = "needs a full probe"
+	fullProbeCause     = segment.FullProbeCause
 	unreplaceableCause = "has an unreplaceable segment"
 )
 
