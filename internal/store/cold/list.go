@@ -3,7 +3,9 @@ package cold
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"path"
 	"regexp"
 	"strconv"
@@ -15,13 +17,17 @@ import (
 
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
 	maxConcurrentListings = 32
 	// scanTimeout bounds a listing of all title versions.
 	scanTimeout = time.Hour
+	// minThrottledDelay is the first delay after a server has refused a listing for its rate.
+	minThrottledDelay = 250 * time.Millisecond
 )
 
 // These match the two elements of model.FormatPackDirectory.
@@ -98,6 +104,35 @@ func (t *Tier) callIfUsed(ctx context.Context, timeout time.Duration, call func(
 	})
 }
 
+// repeatWhileThrottled returns the first result of request that is not a refusal for its rate, or the last one when ctx ends.
+func repeatWhileThrottled(ctx context.Context, request func() error) error {
+	for backoff := wait.NewBackoff(minThrottledDelay, maxRetryDelay); ; {
+		if err := request(); !errors.Is(err, source.ErrThrottled) || backoff.Sleep(ctx) != nil {
+			return err
+		}
+	}
+}
+
+// listDirectory yields no entry for a missing directory, and an error for one that cannot be read.
+// It slows down for a server that limits the rate, because one failure discards a whole scan.
+func (t *Tier) listDirectory(ctx context.Context, directory string) iter.Seq2[objectstore.Entry, error] {
+	return func(yield func(objectstore.Entry, error) bool) {
+		var last objectstore.Entry
+		err := repeatWhileThrottled(ctx, func() error {
+			for entry, err := range t.objects.ListDirectory(ctx, directory, last) {
+				if err != nil || !yield(entry, nil) {
+					return err
+				}
+				last = entry
+			}
+			return nil
+		})
+		if err != nil && problem.GetCode(err) != problem.TitleNotFound {
+			yield(objectstore.Entry{}, err)
+		}
+	}
+}
+
 // listParentDirectory returns the selected versions below parent. If selectVersion returns no ID, it reads that of a pack.
 func (t *Tier) listParentDirectory(
 	ctx context.Context, parent string, selectVersion func(segment.TitleVersion) (id string, isSelected bool, err error),
@@ -133,7 +168,10 @@ func (t *Tier) inspectVersion(ctx context.Context, version *StoredVersion) (hasO
 		if err == nil && version.TitleID == "" && strings.HasSuffix(entry.Name, ".pack") {
 			var prefix []byte
 			pack := objectstore.Object{Name: path.Join(directory, entry.Name)}
-			prefix, err = objectstore.ReadBytes(ctx, t.objects, pack, 0, min(entry.Size, maxTitleRowEnd))
+			err = repeatWhileThrottled(ctx, func() (err error) {
+				prefix, err = objectstore.ReadBytes(ctx, t.objects, pack, 0, min(entry.Size, maxTitleRowEnd))
+				return err
+			})
 			if version.TitleID = decodeTitleID(prefix, version.TitleHash); problem.GetCode(err) == problem.TitleNotFound {
 				continue // It was deleted after the listing.
 			}

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -26,6 +25,7 @@ import (
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/metadata/database"
@@ -40,6 +40,9 @@ const (
 	// The marker is checked after each checkInterval. Requests to the tier fail at once after a check has taken checkTimeout.
 	checkInterval = time.Second
 	checkTimeout  = 2 * time.Second
+	// maxThrottledChecks consecutive checks can be refused for the rate before that counts as an outage, which cancels all calls.
+	maxThrottledChecks = 10
+
 	maxRetryDelay = 2 * time.Second
 	markerText    = "This object marks the cold tier of a playhead store. The packs beside it are the only copy of their segments.\n"
 )
@@ -209,6 +212,7 @@ func (t *Tier) runRounds(ctx context.Context, failureMessage string, runRound fu
 
 func (t *Tier) runChecks(ctx context.Context) {
 	var checkedID uint64
+	var throttledCount int
 	for checkTime := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
 		tierID := t.index.GetState().ColdTier.ID
 		if tierID == 0 || (tierID == checkedID && time.Since(checkTime) < checkInterval) {
@@ -219,6 +223,12 @@ func (t *Tier) runChecks(ctx context.Context) {
 		timer := time.AfterFunc(checkTimeout, func() { current.cancel(fmt.Errorf("it has not answered within %s", checkTimeout)) })
 		err := t.statMarker(ctx, tierID)
 		timer.Stop()
+		if throttledCount++; !errors.Is(err, source.ErrThrottled) {
+			throttledCount = 0
+		} else if throttledCount <= maxThrottledChecks {
+			checkTime = time.Now()
+			continue
+		}
 		if err != nil || current.Err() != nil || current.tierID != tierID {
 			next := newReachability(tierID)
 			if err != nil {
@@ -243,7 +253,7 @@ func (t *Tier) checkMarker(ctx context.Context, tierID uint64) error {
 		return nil
 	}
 	check := markerCheck{tierID: tierID, startTime: time.Now()}
-	err := t.statMarker(ctx, tierID)
+	err := repeatWhileThrottled(ctx, func() error { return t.statMarker(ctx, tierID) })
 	if err == nil {
 		t.foundMarker = check
 	}
@@ -325,17 +335,6 @@ func (t *Tier) callWhileMounted(ctx context.Context, timeout time.Duration, call
 		}
 		return cmp.Or(call(ctx), t.checkMarker(ctx, tierID))
 	})
-}
-
-// listDirectory yields no entry for a missing directory, and an error for one that cannot be read.
-func (t *Tier) listDirectory(ctx context.Context, directory string) iter.Seq2[objectstore.Entry, error] {
-	return func(yield func(objectstore.Entry, error) bool) {
-		for entry, err := range t.objects.ListDirectory(ctx, directory, objectstore.Entry{}) {
-			if problem.GetCode(err) == problem.TitleNotFound || !yield(entry, err) {
-				return
-			}
-		}
-	}
 }
 
 // formatObjectName prepends the cluster ID to name, so stores can share a location.
