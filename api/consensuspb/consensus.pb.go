@@ -1015,7 +1015,7 @@ func (x *LogSlice) GetEntries() [][]byte {
 
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random. The first request with a new ID replaces the sender's checkpoint on the receiver. 0 only closes that.
+	// Random. The first request with a new ID resumes or replaces the sender's checkpoint on the receiver. 0 only closes that.
 	SnapshotId uint64 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// Empty to request the list of files.
 	File           string `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`

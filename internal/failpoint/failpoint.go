@@ -97,6 +97,14 @@ const (
 	MessageWithoutEpochs        Name = "message-without-epochs"
 	StartedNodeTrustsAnySender  Name = "started-node-trusts-any-sender"
 	StartingNodeTrustsAnySender Name = "starting-node-trusts-any-sender"
+	LeaderIgnoresApplyStall     Name = "leader-ignores-apply-stall"
+	ErasureWaitsForAnyPoll      Name = "erasure-waits-for-any-poll"
+	SnapshotWaitsForAnySource   Name = "snapshot-waits-for-any-source"
+	SilenceEndsTransfer         Name = "silence-ends-transfer"
+	PartitionEndsSnapshot       Name = "partition-ends-snapshot"
+	ResumeAssumesFastLink       Name = "resume-assumes-fast-link"
+	ResumeOpensCheckpoint       Name = "resume-opens-checkpoint"
+	RemovedNodeCopiesLog        Name = "removed-node-copies-log"
 	VoterIgnoresRefusals        Name = "voter-ignores-refusals"
 )
 

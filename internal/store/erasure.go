@@ -58,6 +58,7 @@ func (s *server) eraseRetiredValues(ctx context.Context) error {
 	})
 	if logIndex > s.erasedLog.AppliedIndex || history.HasDivergedFrom(s.erasedLog) {
 		s.waitForFollowers(ctx, logIndex)
+		s.repairer.SaveAuditRecord() // A start replays the log from the position of that record.
 		if err = s.consensus.EraseLog(ctx, logIndex); err == nil {
 			history.AppliedIndex = logIndex
 			s.erasedLog = history.GetPosition()

@@ -64,6 +64,13 @@ func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
 		restoredCount float64
 	}{
 		"restart": {change: func(_ *testing.T, n *testNode) { stopNodes(n) }},
+		"restart just after a purge": {change: func(t *testing.T, n *testNode) {
+			_, _, err := n.cluster.client.Publish(n.cluster.ctx, newKey("purged", 0), []byte{1}, false)
+			require.NoError(t, err)
+			n.cluster.retireTitle("purged")
+			require.NoError(t, n.cluster.client.WaitReclaimed(n.cluster.ctx, func(error) {}))
+			stopNodes(n)
+		}},
 		"node has removed a file since the record": {change: func(t *testing.T, n *testNode) {
 			n.cluster.publishToAllNodes(8, 200_000)
 			stopNodes(n) // This closes the files.

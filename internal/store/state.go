@@ -13,6 +13,7 @@ import (
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/buildinfo"
+	"github.com/dimora/playhead/internal/store/metadata/consensus"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
@@ -114,9 +115,10 @@ func (s *server) collectState() *storepb.NodeState {
 	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)
 	failureTime := s.lastWriteFailure.Load()
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
-	state.Load.StallSeconds = float32(max(status.WriteStall, status.ProposalStall, s.shards.GetWriteStall()).Seconds())
+	state.Load.StallSeconds = float32(
+		max(status.WriteStall, status.ApplyStall, status.ProposalStall, s.shards.GetWriteStall()).Seconds())
 	state.HasStalledReads = s.shards.GetReadStall() > maxReadStall
-	state.DiskFault = s.describeDiskFault(status.WriteStall)
+	state.DiskFault = s.describeDiskFault(status)
 	state.Repair.IsComplete = state.Repair.IsComplete && state.DiskFault == ""
 	state.AcceptsShards = status.CanWrite && !isDiskFailing && s.shards.GetFault() == nil
 	s.availability.leaderSilence = status.LeaderSilence
@@ -148,15 +150,17 @@ func (s *server) collectState() *storepb.NodeState {
 	return state
 }
 
-// describeDiskFault returns the storepb.NodeState.DiskFault. logStall is the age of the Raft log's write in progress.
-func (s *server) describeDiskFault(logStall time.Duration) string {
+// describeDiskFault returns the storepb.NodeState.DiskFault.
+func (s *server) describeDiskFault(status consensus.Status) string {
 	switch fault := s.shards.GetFault(); {
 	case fault != nil:
 		return fault.Error()
-	case max(logStall, s.shards.GetWriteStall()) > maxDiskStall:
+	case max(status.WriteStall, s.shards.GetWriteStall()) > maxDiskStall:
 		return fmt.Sprintf("a write has not completed within %s", maxDiskStall)
 	case s.shards.GetReadStall() > maxDiskStall:
 		return fmt.Sprintf("a read has not completed within %s", maxDiskStall)
+	case status.ApplyStall > maxDiskStall:
+		return fmt.Sprintf("a read or write of the index has not completed within %s", maxDiskStall)
 	case s.hasUnreadableMetadata.Load():
 		return "a read of the Raft log or the index has failed with EIO"
 	default:

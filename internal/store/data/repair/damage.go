@@ -99,9 +99,7 @@ func (r *Repairer) MonitorFiles(ctx context.Context) {
 			r.Logger.Warn("shard files are missing, truncated or inaccessible", "file_count", len(damaged))
 			r.addSuspectFiles(true, damaged...)
 		}
-		if err := r.saveAuditRecord(); err != nil {
-			r.Logger.Warn("could not save the audit record", "error", err)
-		}
+		r.SaveAuditRecord()
 		select {
 		case <-time.After(max(minFileCheckInterval, fileCheckIdleFactor*time.Since(startTime))):
 		case <-r.suspectFileAdded:

@@ -54,7 +54,13 @@ func (r *Repairer) getAuditScope(state *model.State) auditScope {
 	}
 }
 
-// saveAuditRecord does nothing while a repair is due. The previous record then stays true.
+// SaveAuditRecord does nothing while a repair is due. The previous record then stays true, as it does after an error.
+func (r *Repairer) SaveAuditRecord() {
+	if err := r.saveAuditRecord(); err != nil {
+		r.Logger.Warn("could not save the audit record", "error", err)
+	}
+}
+
 func (r *Repairer) saveAuditRecord() error {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()

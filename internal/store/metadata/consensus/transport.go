@@ -15,6 +15,9 @@ import (
 // maxQueuedBytes bounds the unsent messages for one peer. Further ones are dropped.
 const maxQueuedBytes = 8 << 20
 
+// fullBatchBytes ends a batch, so that it holds one chunk at most. The peer receives nothing until all of it has arrived.
+const fullBatchBytes = chunkBytes / 8
+
 // transport keeps one outgoing stream per address. Only the driver's goroutine uses it.
 type transport struct {
 	config  Config
@@ -44,7 +47,7 @@ func (t *transport) Send(address string, message *consensuspb.Message) {
 	peer.hasNewMessages = true
 }
 
-// Flush sends the queued messages, as one batch for each address. It does not block.
+// Flush sends the queued messages, in batches for each address. It does not block.
 func (t *transport) Flush() {
 	for _, peer := range t.senders {
 		if peer.hasNewMessages {
@@ -87,8 +90,17 @@ func (s *sender) enqueue(message *consensuspb.Message) {
 func (s *sender) dequeueBatch() *consensuspb.MessageBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	batch := &consensuspb.MessageBatch{Messages: s.queue}
-	s.queue, s.queuedBytes = nil, 0
+	count, byteCount := len(s.queue), s.queuedBytes
+	if byteCount > fullBatchBytes {
+		for count, byteCount = 0, 0; byteCount < fullBatchBytes; count++ {
+			byteCount += proto.Size(s.queue[count])
+		}
+	}
+	batch := &consensuspb.MessageBatch{Messages: s.queue[:count]}
+	s.queue, s.queuedBytes = append([]*consensuspb.Message(nil), s.queue[count:]...), s.queuedBytes-byteCount
+	if len(s.queue) > 0 {
+		s.wakeup.Notify()
+	}
 	return batch
 }
 

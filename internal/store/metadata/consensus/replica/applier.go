@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -18,6 +19,9 @@ type applier struct {
 	entries   []*raftpb.Entry
 	callbacks []applyCallback
 	isBusy    bool
+	// The latest job began at startTick, and applies the entries through lastIndex. The one before it took previousTicks.
+	startTick, previousTicks int
+	lastIndex                uint64
 }
 
 // applyCallback runs once the entry at logIndex is applied.
@@ -40,6 +44,7 @@ func (r *Replica) startApply() {
 		callbacks, pending.callbacks = append(callbacks, pending.callbacks[0].run), pending.callbacks[1:]
 	}
 	pending.entries, pending.isBusy = pending.entries[len(entries):], true
+	pending.startTick, pending.lastIndex = r.tick, entries[len(entries)-1].GetIndex()
 	var (
 		ids     []batchID
 		results [][]index.Result
@@ -48,7 +53,7 @@ func (r *Replica) startApply() {
 		ids, results, err = r.applyEntries(entries)
 		return err
 	}, func() {
-		r.applier.isBusy = false
+		r.applier.isBusy, r.applier.previousTicks = false, r.tick-r.applier.startTick
 		r.refreshState()
 		for offset, id := range ids {
 			if id.nonce == r.nonce {
@@ -57,6 +62,12 @@ func (r *Replica) startApply() {
 		}
 		runCallbacks(callbacks)
 	})
+}
+
+// isApplierStalled reports whether the running job has taken far longer than usual, as when a read of the index hangs.
+func (r *Replica) isApplierStalled() bool {
+	return r.applier.isBusy && r.tick-r.applier.startTick >= max(slowWriteTicks, stallFactor*r.applier.previousTicks) &&
+		!failpoint.IsActive(failpoint.LeaderIgnoresApplyStall)
 }
 
 // applyEntries runs in a job, so it uses only the configuration.

@@ -56,7 +56,7 @@ func (r *Replica) startCheckpoint() {
 		for offset := len(next.positions) - 1 - keptCount; offset >= 0; offset-- {
 			position := next.positions[offset]
 			if r.isAppliedInRaft(position.Index) &&
-				!r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount, retentionTicks) {
+				!r.isRetained(compactedIndex, position.Index, len(next.positions)-keptCount, r.isPolling) {
 				r.writer.next.CompactThrough, next.positions = position, next.positions[offset+1:]
 				break
 			}
@@ -71,13 +71,15 @@ func (r *Replica) isAppliedInRaft(logIndex uint64) bool {
 	return r.voter == nil || logIndex <= r.voter.raft.BasicStatus().Applied
 }
 
-// isRetained reports whether a recovering peer will resume copying the log in [startIndex, endIndex), and may defer
+func (r *Replica) isPolling(peer peer) bool { return r.tick-peer.pollTick < retentionTicks }
+
+// isRetained reports whether a peer that isAwaited selects will resume copying the log in [startIndex, endIndex), and may defer
 // deferredCount checkpoints. Each byte of its snapshot earns it one of the log: a slower peer could never catch up.
-func (r *Replica) isRetained(startIndex, endIndex uint64, deferredCount, maxPollAgeTicks int) bool {
+func (r *Replica) isRetained(startIndex, endIndex uint64, deferredCount int, isAwaited func(peer) bool) bool {
 	for _, peer := range r.peers {
 		poll := peer.poll.GetPoll()
 		earnedCount := int(failpoint.ChooseValue(failpoint.RetentionIgnoresProgress, poll.GetCopiedBytes()/r.CheckpointBytes, 0))
-		if poll != nil && r.tick-peer.pollTick < maxPollAgeTicks && deferredCount <= maxDeferredCheckpoints+earnedCount &&
+		if poll != nil && isAwaited(peer) && deferredCount <= maxDeferredCheckpoints+earnedCount &&
 			startIndex <= poll.GetRetainIndex() && poll.GetRetainIndex() < endIndex {
 			return true
 		}

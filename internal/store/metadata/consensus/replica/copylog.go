@@ -6,22 +6,35 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/store/metadata/consensus/raftlog"
 	"github.com/dimora/playhead/internal/store/model"
 )
-
-// requestTimeoutTicks is the time after which a log slice or a snapshot chunk is requested again.
-// It allows for chunks of 1 MiB on a link of 5 Mbit/s.
-const requestTimeoutTicks = 2 * ticksPerSecond
 
 // logFetch is the progress of copying the log.
 type logFetch struct {
 	// cursor is the end of the last slice.
 	cursor raftlog.Position
-	// source has been asked for the next slice, and has until timeoutTick to set reply.
-	source      model.NodeID
-	timeoutTick int
-	reply       *pollReply
+	// source has been asked for the next slice, which has been due since waitTick, and sets reply.
+	source   model.NodeID
+	waitTick int
+	reply    *pollReply
+	// request is the latest one. Its answer is accepted also after a timeout, or from an earlier source.
+	request *consensuspb.Poll
+}
+
+// isAnsweredBy is false for the repeated answer to an earlier request, which would start a second chain of requests.
+func (f *logFetch) isAnsweredBy(reply *pollReply) bool {
+	previous := reply.GetSlice().GetPrevious()
+	switch {
+	case f.request == nil || reply.GetSlice() == nil:
+		return false
+	case previous == nil:
+		return reply.from == f.source
+	default:
+		return decodePosition(previous) == decodePosition(f.request.GetFetchAfter()) ||
+			previous.GetIndex() == f.request.GetCommitIndex()
+	}
 }
 
 // hasMissingEntries reports whether the replier is reachable and has a newer log or commit index.
@@ -36,8 +49,13 @@ func (c *recovery) copyLog() {
 		c.appendSlice(reply)
 		return
 	}
-	if c.tick < c.fetch.timeoutTick && c.isReachable(c.fetch.source) {
-		return
+	if source := c.fetch.source; source != 0 {
+		if c.isSilent(source) {
+			c.timeoutCount++
+		} else if c.measureWait(source, c.fetch.waitTick) < requestTimeoutTicks && !c.peers[source].isDisconnected {
+			return
+		}
+		c.fetch.source = 0
 	}
 	metadata := c.Storage.Log.GetMetadata()
 	source := c.selectSource(func(reply *pollReply) bool {
@@ -47,9 +65,10 @@ func (c *recovery) copyLog() {
 		c.isLagging = c.startSnapshot() && c.isLagging
 		return
 	}
-	c.fetch.source, c.fetch.timeoutTick = source.from, c.tick+requestTimeoutTicks
+	c.fetch.source, c.fetch.waitTick = source.from, c.tick
 	poll := c.newPoll()
 	poll.GetPoll().FetchAfter = encodePosition(cmp.Or(c.fetch.cursor, metadata.Last))
+	c.fetch.request = poll.GetPoll()
 	c.sendMessage(source.from, poll)
 }
 

@@ -8,16 +8,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
 const (
-	// snapshotSilenceTicks without a message from the source interrupt a snapshot.
-	snapshotSilenceTicks = 3 * ticksPerSecond
 	// transferCount files are copied at a time, each with one chunk in flight.
 	transferCount = 4
 	// The source of a partial snapshot is awaited for as long as a new copy of it would take, up to maxResumeTicks.
+	// copiedBytesPerTick is the speed that it assumes for the part that an earlier process has copied.
 	copiedBytesPerTick = 100e6 / int64(ticksPerSecond)
 	maxResumeTicks     = 60 * ticksPerSecond
 )
@@ -28,6 +28,8 @@ type snapshotProgress struct {
 	partialSource model.NodeID
 	// copiedBytes is the part of the latest snapshot that has arrived.
 	copiedBytes, totalBytes int64
+	// copyTicks is the time that this recovery has spent on the files of partialSource.
+	copyTicks int
 	// unreadableSources have failed to supply their files.
 	unreadableSources model.NodeSet
 	// sourceDeadlineTick ends the wait for a better source. It is 0 if there is no wait.
@@ -42,7 +44,7 @@ type incomingSnapshot struct {
 	// writer is nil until the transfer without a file name has fetched the list of files.
 	writer    *index.SnapshotWriter
 	transfers []*fileTransfer
-	// progressTick is the time of the latest chunk. On a slow link, the others are queued behind it.
+	// progressTick is the time of the source's latest chunk, also of an obsolete one. The others may be queued behind it.
 	progressTick int
 	// isEnding is set once the job that installs or closes the snapshot has started.
 	isInterrupted, isEnding bool
@@ -50,10 +52,10 @@ type incomingSnapshot struct {
 
 type fileTransfer struct {
 	index.File
-	// The chunk at offset was requested at requestTick, and is set once it has arrived.
-	offset      int64
-	requestTick int
-	chunk       *consensuspb.SnapshotChunk
+	// The chunk at offset was first requested at waitTick and last at requestTick, and is set once it has arrived.
+	offset                int64
+	waitTick, requestTick int
+	chunk                 *consensuspb.SnapshotChunk
 	// output belongs to the job while isBusy.
 	output vfs.File
 	isBusy bool
@@ -83,6 +85,12 @@ func (c *recovery) selectSnapshotSource() (source *pollReply, isPreferred bool) 
 	return cmp.Or(follower, selectReadable(func(*pollReply) bool { return true }), newest), follower != nil && !isResumable
 }
 
+// getResumeTicks returns the time that a change of the source would cost.
+func (c *recovery) getResumeTicks() int {
+	copyTicks := failpoint.ChooseValue(failpoint.ResumeAssumesFastLink, c.copyTicks, 0)
+	return min(max(copyTicks, int(c.copiedBytes/copiedBytesPerTick)), maxResumeTicks)
+}
+
 // startSnapshot reports whether any peer has a useful one.
 func (c *recovery) startSnapshot() bool {
 	source, isPreferred := c.selectSnapshotSource()
@@ -91,22 +99,24 @@ func (c *recovery) startSnapshot() bool {
 	}
 	waitTicks := 2 * pollTicks
 	if c.unreadableSources.Contains(source.from) {
-		waitTicks = snapshotSilenceTicks
+		waitTicks = transferSilenceTicks
 	} else if c.partialSource != 0 && !c.unreadableSources.Contains(c.partialSource) {
-		waitTicks += min(int(c.copiedBytes/copiedBytesPerTick), maxResumeTicks)
+		waitTicks += c.getResumeTicks()
 	}
 	if c.sourceDeadlineTick = cmp.Or(c.sourceDeadlineTick, c.tick+waitTicks); !isPreferred && c.tick < c.sourceDeadlineTick {
 		return true
 	}
 	c.Logger.Info("copying an index snapshot", "source", source.from, "applied_index", source.GetAppliedIndex())
-	c.fetch, c.sourceDeadlineTick = logFetch{}, 0
+	if c.fetch, c.sourceDeadlineTick = (logFetch{}), 0; c.unreadableSources.Contains(source.from) {
+		c.unreadableSources = 0 // All have failed, so each gets another attempt.
+	}
 	c.snapshot = &incomingSnapshot{id: generateID(c.Random), source: source.from, minAppliedIndex: source.GetAppliedIndex()}
 	c.startTransfer(index.File{})
 	return true
 }
 
 func (c *recovery) startTransfer(file index.File) {
-	transfer := &fileTransfer{File: file}
+	transfer := &fileTransfer{File: file, waitTick: c.tick}
 	c.snapshot.transfers = append(c.snapshot.transfers, transfer)
 	c.requestChunk(transfer, false)
 }
@@ -123,9 +133,16 @@ func (c *recovery) sendSnapshotRequest(request *consensuspb.SnapshotRequest) {
 	c.sendMessage(c.snapshot.source, &consensuspb.Message{Body: &consensuspb.Message_SnapshotRequest{SnapshotRequest: request}})
 }
 
-func (c *recovery) handleChunk(chunk *consensuspb.SnapshotChunk) {
+func (c *recovery) handleChunk(from model.NodeID, chunk *consensuspb.SnapshotChunk) {
 	snapshot, request := c.snapshot, chunk.GetRequest()
-	if snapshot == nil || request.GetSnapshotId() != snapshot.id {
+	if snapshot == nil {
+		return
+	}
+	previousTick := snapshot.progressTick
+	if from == snapshot.source {
+		snapshot.progressTick = c.tick
+	}
+	if request.GetSnapshotId() != snapshot.id {
 		return
 	}
 	if chunk.GetFailure() == consensuspb.SnapshotChunk_UNREADABLE {
@@ -134,14 +151,33 @@ func (c *recovery) handleChunk(chunk *consensuspb.SnapshotChunk) {
 	snapshot.isInterrupted = snapshot.isInterrupted || chunk.GetFailure() != consensuspb.SnapshotChunk_NONE
 	for _, transfer := range snapshot.transfers {
 		if transfer.Name == request.GetFile() && transfer.offset == request.GetOffset() {
-			transfer.chunk, snapshot.progressTick = chunk, c.tick
+			transfer.chunk = chunk
+			if transfer.Name != "" {
+				c.copyTicks += c.tick - max(previousTick, transfer.requestTick)
+			}
 		}
 	}
 }
 
+// isSourceStalled reports whether the source answers polls but supplies no chunk, as with a full or hung disk.
+func (c *recovery) isSourceStalled() bool {
+	snapshot, timeoutTicks := c.snapshot, c.scaleTimeout(progressTimeoutTicks)
+	if snapshot.source == c.partialSource {
+		timeoutTicks += c.getResumeTicks()
+	}
+	return slices.ContainsFunc(snapshot.transfers, func(t *fileTransfer) bool {
+		return !t.isBusy && t.chunk == nil && c.measureWait(snapshot.source, max(t.waitTick, snapshot.progressTick)) > timeoutTicks
+	}) && !failpoint.IsActive(failpoint.SnapshotWaitsForAnySource)
+}
+
 func (c *recovery) continueSnapshot() {
 	snapshot := c.snapshot
-	snapshot.isInterrupted = snapshot.isInterrupted || c.tick-c.peers[snapshot.source].lastMessageTick > snapshotSilenceTicks
+	isStalled := c.isSourceStalled()
+	if !snapshot.isInterrupted && !snapshot.isEnding && (isStalled || c.isSilent(snapshot.source)) {
+		if snapshot.isInterrupted, c.timeoutCount = true, c.timeoutCount+1; isStalled {
+			c.unreadableSources |= model.NewNodeSet(snapshot.source)
+		}
+	}
 	for w := snapshot.writer; w != nil && len(w.MissingFiles) > 0 && len(snapshot.transfers) < transferCount; {
 		c.startTransfer(w.MissingFiles[0])
 		w.MissingFiles = w.MissingFiles[1:]
@@ -165,7 +201,7 @@ func (c *recovery) continueTransfer(transfer *fileTransfer) {
 	switch {
 	case transfer.isBusy:
 	case transfer.chunk == nil:
-		if c.tick-max(transfer.requestTick, c.snapshot.progressTick) >= requestTimeoutTicks {
+		if c.measureWait(c.snapshot.source, max(transfer.requestTick, c.snapshot.progressTick)) >= requestTimeoutTicks {
 			c.requestChunk(transfer, false)
 		}
 	case transfer.Name != "":
@@ -182,6 +218,10 @@ func (c *recovery) openWriter(listing *fileTransfer) {
 	var files []index.File
 	for _, file := range listing.chunk.GetFiles() {
 		files = append(files, index.File{Name: file.GetName(), Size: file.GetSize(), ModificationTime: file.GetModificationTime()})
+	}
+	snapshot.minAppliedIndex = listing.chunk.GetMinAppliedIndex()
+	if snapshot.source != c.partialSource {
+		c.copyTicks = 0
 	}
 	listing.isBusy, c.partialSource = true, snapshot.source
 	var writer *index.SnapshotWriter
@@ -207,7 +247,7 @@ func sumSizes(files []index.File) (byteCount int64) {
 // storeChunk writes the chunk of transfer while the source reads the next one.
 func (c *recovery) storeChunk(transfer *fileTransfer) {
 	snapshot, data := c.snapshot, transfer.chunk.GetData()
-	transfer.isBusy, transfer.chunk = true, nil
+	transfer.isBusy, transfer.chunk, transfer.waitTick = true, nil, c.tick
 	transfer.offset, c.copiedBytes = transfer.offset+int64(len(data)), c.copiedBytes+int64(len(data))
 	isLast := transfer.offset >= transfer.Size
 	if !isLast {

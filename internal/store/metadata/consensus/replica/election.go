@@ -56,7 +56,10 @@ type electionTimer struct {
 // ReportDisconnect states that the connection from a peer has closed, as it does
 // when the process is killed. It starts an election without the leader timeout.
 func (r *Replica) ReportDisconnect(id model.NodeID) {
-	if r.voter == nil || id == r.ID {
+	if id > model.MaxNodeCount || id == r.ID {
+		return
+	}
+	if r.peers[id].isDisconnected = true; r.voter == nil {
 		return
 	}
 	if r.voter.election.disconnected |= model.NewNodeSet(id); r.voter.getLeader() == id {
@@ -219,14 +222,17 @@ func (v *voter) isLeaderStalled() bool {
 }
 
 // transferLeadershipIfNeeded acts when the node shuts down or is being removed, or when its disk is stalled.
+// A leader that cannot apply hands over only to a node that can, since all may be equally slow.
 func (v *voter) transferLeadershipIfNeeded() {
 	isLeaving := v.isDraining || v.state.DrainingNodes.Contains(v.ID)
-	if !isLeaving && !v.isLeaderStalled() {
+	acceptsAnySuccessor := isLeaving || v.isLeaderStalled()
+	if !acceptsAnySuccessor && !v.isApplierStalled() {
 		return
 	}
 	v.transferLeadership(func(id model.NodeID) bool {
 		peer := v.peers[id]
-		return v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks
+		return v.tick-peer.lastMessageTick <= 2*heartbeatTicks && v.tick-peer.pollTick > 2*pollTicks &&
+			(acceptsAnySuccessor || peer.appliedIndex >= v.applier.lastIndex)
 	})
 }
 

@@ -48,7 +48,8 @@ func (r *Replica) acceptMessage(message *consensuspb.Message) bool {
 		r.voter.divergedNodes &^= model.NewNodeSet(from)
 		r.unpolledNodes &^= model.NewNodeSet(from)
 	}
-	r.peers[from].lastMessageTick = r.tick
+	r.peers[from].lastMessageTick, r.peers[from].appliedIndex = r.tick, message.GetStateIndex()
+	r.peers[from].isDisconnected = false
 	r.recordSenderAddress(message)
 	isFromMember := message.GetRaft() != nil || (notice != nil && !notice.GetIsReply())
 	if r.recovery != nil && (isFromMember || (r.clusterID == 0 && message.GetClusterId() != 0)) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"iter"
+	"math"
 
 	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/failpoint"
@@ -59,6 +60,8 @@ func (c *recovery) newPoll() *consensuspb.Message {
 	}
 	if c.snapshot != nil {
 		poll.RetainIndex = max(commitIndex, c.snapshot.minAppliedIndex)
+	} else if c.isRemoved() {
+		poll.RetainIndex = math.MaxUint64
 	}
 	for reply := range c.iterateReplies() {
 		poll.PreviousIncarnation = max(poll.PreviousIncarnation, reply.GetPollerIncarnation())
@@ -102,8 +105,10 @@ func (c *recovery) handleReply(message *consensuspb.Message) {
 	c.replies[reply.from] = reply
 	c.foreignNodes &^= model.NewNodeSet(reply.from)
 	c.adoptLostNodes(reply)
-	if reply.GetSlice() != nil && reply.from == c.fetch.source {
+	if c.fetch.isAnsweredBy(reply) {
 		c.fetch.reply = reply
+	} else if reply.GetSlice() != nil {
+		c.fetch.waitTick = c.tick // The answer may be queued behind this obsolete one.
 	}
 }
 

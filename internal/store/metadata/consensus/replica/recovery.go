@@ -40,8 +40,10 @@ type recovery struct {
 	// acceptedRound is the round in which AcceptLoss found a majority lost, or nil.
 	acceptedRound *uint64
 
-	fetch    logFetch
-	snapshot *incomingSnapshot
+	// timeoutCount is the number of transfers that have timed out. See scaleTimeout.
+	timeoutCount int
+	fetch        logFetch
+	snapshot     *incomingSnapshot
 	snapshotProgress
 	// isLagging is set from a snapshot or a slice that ends before its source's log, until the node has caught up.
 	// A voter would no longer keep its peers from compacting that log, and would delay its clients.
@@ -86,7 +88,7 @@ func (c *recovery) advance() {
 	switch {
 	case c.isEarlierGeneration(c.ID, c.getGeneration()):
 		c.err = ErrEarlierGeneration
-	case !c.resolveClusterID():
+	case !c.resolveClusterID(), c.isRemoved():
 	case c.state.AppliedIndex < metadata.Compacted.Index: // The index was discarded.
 		c.startSnapshot()
 	case c.mayHaveMissedRestore():
@@ -108,6 +110,12 @@ func (c *recovery) advance() {
 			c.copyLog()
 		}
 	}
+}
+
+// isRemoved reports whether the directory is that of a former member. It copies nothing more, since no purge would erase that.
+func (c *recovery) isRemoved() bool {
+	return c.state.RemovedNodes.Contains(c.ID) && c.getGeneration() == c.state.Generations[c.ID] &&
+		!failpoint.IsActive(failpoint.RemovedNodeCopiesLog)
 }
 
 func (c *recovery) hasCaughtUpWithMajority() bool {
@@ -138,7 +146,10 @@ func (c *recovery) findCompletedMethod() string {
 	switch {
 	case c.isLagging && !failpoint.IsActive(failpoint.VoteWhileLagging):
 	case c.resumeIndex > 0:
-		hasNoSource := c.tick-c.startTick > silenceTicks && c.selectRepliers(c.hasMissingEntries) == 0
+		// A majority includes a node with each committed entry, unless that was lost. Silence proves nothing.
+		hasMajority := (c.selectRepliers(c.isRecent) | model.NewNodeSet(c.ID)).HasMajorityOf(c.state.GetMemberSet())
+		hasNoSource := c.tick-c.startTick > silenceTicks && c.selectRepliers(c.hasMissingEntries) == 0 &&
+			(hasMajority || failpoint.IsActive(failpoint.PartitionEndsSnapshot))
 		if c.state.AppliedIndex >= c.resumeIndex || hasNoSource {
 			return snapshotMethod
 		}

@@ -79,12 +79,18 @@ type Config struct {
 type peer struct {
 	address         string
 	lastMessageTick int
+	// isDisconnected means that the peer's connection has closed since its latest message.
+	isDisconnected bool
+	// appliedIndex is that of the latest message.
+	appliedIndex uint64
 	// recordedAddressTick is the time of the latest message from recordedAddress, which the index then held for the peer.
 	recordedAddress     string
 	recordedAddressTick int
 	// poll is the latest poll, received at pollTick.
 	poll     *consensuspb.Message
 	pollTick int
+	// progressTick is the time of the latest poll that showed the peer advancing or caught up.
+	progressTick int
 	// pollerTick is the time of the latest message from the process that sent poll.
 	pollerTick int
 	snapshot   *outgoingSnapshot
@@ -228,7 +234,7 @@ func (r *Replica) Step(message *consensuspb.Message) {
 		}
 	case *consensuspb.Message_SnapshotChunk:
 		if r.recovery != nil {
-			r.recovery.handleChunk(body.SnapshotChunk)
+			r.recovery.handleChunk(getSender(message), body.SnapshotChunk)
 		}
 	}
 }

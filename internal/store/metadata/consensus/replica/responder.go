@@ -15,6 +15,10 @@ func (r *Replica) handlePoll(message *consensuspb.Message) {
 	// The process of a removed node must not hide the one that is to take its ID.
 	if peer := &r.peers[from]; !r.state.RemovedNodes.Contains(from) || message.GetPoll().GetIsBlank() ||
 		!peer.poll.GetPoll().GetIsBlank() || r.tick-peer.pollTick >= silenceTicks {
+		if poll, previous := message.GetPoll(), peer.poll.GetPoll(); previous == nil || poll.GetCommitIndex() >= r.state.AppliedIndex ||
+			poll.GetCommitIndex() > previous.GetCommitIndex() || poll.GetCopiedBytes() > previous.GetCopiedBytes() {
+			peer.progressTick = r.tick
+		}
 		peer.poll, peer.pollTick = message, r.tick
 	}
 	// A poller that is ahead of the leader's index may belong to another history.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/metadata/index"
 )
 
@@ -13,14 +14,29 @@ type outgoingSnapshot struct {
 	// checkpoint is set by the first job.
 	checkpoint *index.Checkpoint
 	// busyFiles holds the File of each request whose job is running.
-	busyFiles   map[string]bool
-	requestTick int
+	busyFiles             map[string]bool
+	openTick, requestTick int
+	hasFailed             bool
+}
+
+// canResume reports whether the sender of message can use the open checkpoint. A new one flushes the index,
+// and the compaction that follows can replace all the tables that the peer has received.
+func (r *Replica) canResume(snapshot *outgoingSnapshot, message *consensuspb.Message) bool {
+	if snapshot == nil || len(snapshot.busyFiles) > 0 || snapshot.hasFailed || message.GetSnapshotRequest().GetSnapshotId() == 0 {
+		return false
+	}
+	appliedIndex := snapshot.checkpoint.MinAppliedIndex
+	return appliedIndex > max(message.GetStateIndex(), message.GetSyncedCommit()) &&
+		appliedIndex >= r.Storage.Log.GetMetadata().Compacted.Index && !failpoint.IsActive(failpoint.ResumeOpensCheckpoint)
 }
 
 func (r *Replica) handleSnapshotRequest(message *consensuspb.Message) {
 	peer, request := &r.peers[getSender(message)], message.GetSnapshotRequest()
 	name, chunk := request.GetFile(), &consensuspb.SnapshotChunk{Request: request}
 	reply := &consensuspb.Message{Body: &consensuspb.Message_SnapshotChunk{SnapshotChunk: chunk}}
+	if name == "" && r.canResume(peer.snapshot, message) {
+		peer.snapshot.id = request.GetSnapshotId()
+	}
 	if peer.snapshot == nil || peer.snapshot.id != request.GetSnapshotId() {
 		if name != "" {
 			chunk.Failure = consensuspb.SnapshotChunk_EXPIRED
@@ -29,7 +45,7 @@ func (r *Replica) handleSnapshotRequest(message *consensuspb.Message) {
 		} else if !r.closeSnapshot(peer) || request.GetSnapshotId() == 0 {
 			return
 		}
-		peer.snapshot = &outgoingSnapshot{id: request.GetSnapshotId(), busyFiles: map[string]bool{}}
+		peer.snapshot = &outgoingSnapshot{id: request.GetSnapshotId(), busyFiles: map[string]bool{}, openTick: r.tick}
 	}
 	snapshot := peer.snapshot
 	if snapshot.busyFiles[name] || snapshot.busyFiles[""] || len(snapshot.busyFiles) > transferCount {
@@ -45,6 +61,7 @@ func (r *Replica) handleSnapshotRequest(message *consensuspb.Message) {
 	}, func() {
 		delete(snapshot.busyFiles, name)
 		snapshot.requestTick = r.tick
+		snapshot.hasFailed = snapshot.hasFailed || request.GetIsCorrupt() || chunk.GetFailure() != consensuspb.SnapshotChunk_NONE
 		r.sendReply(message, reply)
 	})
 }
@@ -80,11 +97,13 @@ func (c *Config) fillChunk(snapshot *outgoingSnapshot, chunk *consensuspb.Snapsh
 	}
 }
 
-// expireSnapshots closes the checkpoints of silent peers. Those resume with the tables that are still in the next one.
+// expireSnapshots closes the checkpoints of peers that have been silent for as long as they had copied.
+// Those resume with the tables that are still in the next one.
 func (r *Replica) expireSnapshots() {
 	for id := range r.peers {
-		if peer := &r.peers[id]; peer.snapshot != nil && r.tick-peer.snapshot.requestTick > retentionTicks {
-			r.closeSnapshot(peer)
+		if s := r.peers[id].snapshot; s != nil &&
+			r.tick-s.requestTick > min(max(s.requestTick-s.openTick, retentionTicks), maxResumeTicks) {
+			r.closeSnapshot(&r.peers[id])
 		}
 	}
 }

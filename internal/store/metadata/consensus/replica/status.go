@@ -34,6 +34,8 @@ type Status struct {
 	Incarnation uint64
 	// WriteStall is the age of the log write in progress.
 	WriteStall time.Duration
+	// ApplyStall is the age of the index update in progress, if that is far longer than usual.
+	ApplyStall time.Duration
 	// ProposalStall is the time for which the leader has been in contact without the oldest forwarded proposal being applied.
 	ProposalStall time.Duration
 	// LeaderSilence is the time since a follower has heard of a round trip between its leader and a majority.
@@ -69,6 +71,9 @@ func (r *Replica) GetStatus() Status {
 	status.CanWrite = status.CanRead && r.incarnation > 0
 	if r.writer.isBusy {
 		status.WriteStall = time.Duration(r.tick-r.writer.startTick) * TickInterval
+	}
+	if r.isApplierStalled() {
+		status.ApplyStall = time.Duration(r.tick-r.applier.startTick) * TickInterval
 	}
 	for _, member := range r.state.Members {
 		status.Addresses[member.ID] = r.getAddress(member.ID)

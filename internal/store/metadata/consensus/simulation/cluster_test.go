@@ -159,8 +159,12 @@ func (sim *cluster) transmit(address string, message *consensuspb.Message) {
 		receiver = receiver.predecessor
 	}
 	if sim.blockedLinks[from].Contains(receiver.id) || sim.drawBool(sim.lossRate) ||
-		(message.GetPollReply() != nil && receiver.ignoredRepliers.Contains(from)) {
+		(message.GetPollReply() != nil && receiver.ignoredRepliers.Contains(from)) ||
+		(message.GetSnapshotChunk() != nil && sim.now < sim.nodes[from-1].snapshotStallEndTime) {
 		return
+	}
+	if byteCount := len(message.GetSnapshotChunk().GetData()) + proto.Size(message.GetPollReply().GetSlice()); byteCount > 0 {
+		receiver.queueEndTime = sim.now + receiver.getQueueDelay() + time.Duration(byteCount)*receiver.byteDuration
 	}
 	restoreCount, isAbandoned := sim.restoreCount, sim.nodes[from-1].hasAbandonedDisk
 	deliver := func() {
@@ -170,7 +174,11 @@ func (sim *cluster) transmit(address string, message *consensuspb.Message) {
 			process.execute(func() { process.replica.Step(message) })
 		}
 	}
-	sim.schedule(receiver.getQueueDelay()+sim.drawLatency(), deliver)
+	latency := sim.drawLatency()
+	if receiver.byteDuration > 0 {
+		latency = time.Millisecond // The queue of a slow link keeps the order.
+	}
+	sim.schedule(receiver.getQueueDelay()+latency, deliver)
 	if sim.drawBool(sim.duplicationRate) {
 		sim.schedule(sim.drawLatency(), deliver)
 	}

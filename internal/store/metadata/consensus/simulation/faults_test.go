@@ -39,6 +39,7 @@ var allFaults = []fault{
 	{"pause", (*injector).pauseNode},
 	{"drain", (*injector).drainNode},
 	{"disk stall", func(i *injector, n *node) { n.diskStallEndTime = i.now + i.drawDuration(time.Second) }},
+	{"index stall", func(i *injector, n *node) { n.applyStallEndTime = i.now + i.drawDuration(time.Second) }},
 	{"partition", func(i *injector, n *node) { i.isolateNodes(model.NewNodeSet(n.id) | i.drawSubset(i.drawNodeSet())) }},
 	{"one-way partition", func(i *injector, _ *node) { i.blockLinks(i.drawNodeSet(), i.drawNodeSet()) }},
 	{"empty disk", func(i *injector, n *node) { i.damageNode(n, vfs.NewCrashableMem()) }},

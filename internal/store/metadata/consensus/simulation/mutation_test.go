@@ -25,6 +25,9 @@ var plantedBugs = []failpoint.Name{
 	failpoint.VoterIgnoresRefusals, failpoint.ErasureBeforeFlush,
 	failpoint.RemovalOfAnyIndex, failpoint.AdditionBeforeRelease, failpoint.DiskOfEarlierGeneration,
 	failpoint.ResumeByName, failpoint.UnsyncedSnapshotFile, failpoint.RetentionIgnoresProgress, failpoint.VoteWhileLagging,
+	failpoint.LeaderIgnoresApplyStall, failpoint.ErasureWaitsForAnyPoll, failpoint.SnapshotWaitsForAnySource,
+	failpoint.SilenceEndsTransfer, failpoint.PartitionEndsSnapshot, failpoint.ResumeAssumesFastLink,
+	failpoint.ResumeOpensCheckpoint, failpoint.RemovedNodeCopiesLog,
 	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder, failpoint.ReplacedProcessCounts,
 }
 

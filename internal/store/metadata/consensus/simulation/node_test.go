@@ -41,6 +41,10 @@ type node struct {
 	// reuseCount is the number of times that the operator has given id to a new node.
 	reuseCount       int
 	diskStallEndTime time.Duration
+	// applyStallEndTime delays only the updates of the index, and snapshotStallEndTime only the chunks for peers.
+	applyStallEndTime, snapshotStallEndTime time.Duration
+	// byteDuration is the time that the inbound link takes for each byte of a snapshot chunk or a log slice.
+	byteDuration time.Duration
 	// queueEndTime is the time at which the inbound link has delivered its current queue.
 	queueEndTime time.Duration
 	// ignoredRepliers holds the nodes whose poll replies to this node are lost.
@@ -59,6 +63,8 @@ type process struct {
 	// checkedEpoch is the latest one for which checkInheritedEntries has run, or nil.
 	checkedEpoch *segment.Epoch
 	pauseEndTime time.Duration
+	// hasApplied means that the running job has updated the index.
+	hasApplied bool
 	// predatesRestore exempts the process from checks. It was cut off during a restore, and must end on the first contact.
 	predatesRestore bool
 }
@@ -103,8 +109,9 @@ func (n *node) start() {
 	p := &process{node: n, storage: opened}
 	p.replica = replica.New(replica.Config{
 		ID: n.id, Peers: n.peers, Storage: opened, Environment: p, Logger: logger,
-		Random:    rand.New(rand.NewPCG(n.random.Uint64(), 0)),
-		OnChanges: p.checkChanges, CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.cluster, n.chunkSizes...),
+		Random:          rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		OnChanges:       func(changes index.Changes) { p.hasApplied = true; p.checkChanges(changes) },
+		CheckpointBytes: n.checkpointBytes, ChunkBytes: pickOne(n.cluster, n.chunkSizes...),
 	})
 	n.process, p.status = p, p.replica.GetStatus()
 	p.scheduleTick(n.drawDuration(replica.TickInterval))
@@ -226,8 +233,13 @@ func (p *process) GetDownNodes() (down model.NodeSet) {
 func (p *process) StartJob(work func() error, onDone func()) {
 	p.schedule(max(p.diskStallEndTime-p.now, 0)+p.drawLatency(), func() {
 		if p.process == p {
+			p.hasApplied = false
 			requireNoError(work())
-			p.schedule(p.drawLatency(), func() { p.execute(onDone) })
+			delay := p.drawLatency()
+			if p.hasApplied {
+				delay += max(p.applyStallEndTime-p.now, 0)
+			}
+			p.schedule(delay, func() { p.execute(onDone) })
 		}
 	})
 }
