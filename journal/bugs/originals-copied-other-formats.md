@@ -26,6 +26,10 @@
 All these checks are off when a stored digest is rebuilt, and no stored plan changes. A stored version whose audio copies were all decoded before they were stored
 keeps that track at its next index pass.
 
+**The index pass** omits a track that no encode can replace if one of its segments fails these checks, so that no viewer meets the end of the version.
+Building every segment is exact, but reads each such title twice. So the scan compares the headers of MP4 and Matroska, and only a stream with a change is built.
+MPEG-TS always is. The scan does not see a size that only an AV1 frame header states, or a later frame of a VP9 superframe. Those still end the version during playback.
+
 **Not done.** Joining the slices into one sample would have kept the original, but a stored digest could then come from either rule. The AV1 library only
 approximates references, so a frame header that it cannot parse is no evidence. The first golden test of the segment bytes used packets that no decoder
 accepts. It now rebuilds those, with the same digests, and compares a build with a rebuild of valid ones.
@@ -34,4 +38,5 @@ accepts. It now rebuilds those, with the same digests, and compares a build with
 Wrong segments that are already stored stay until the title is purged.
 
 **Tests.** `TestOriginalKeepsTheFormatOfItsInitSegment`, `TestPartOfAFrameIsNotCopiedFromATransportStream`, `TestEachChangeOfTheAACLayoutIsEncoded`,
-`TestChangeOfTheSampleRateInATransportStreamIsNotCopied`, `TestLevelThatBrowsersRefuseIsNotCopied`, `TestStoredAudioCopySurvivesAStricterCheck`.
+`TestChangeOfTheSampleRateInATransportStreamIsNotCopied`, `TestLevelThatBrowsersRefuseIsNotCopied`, `TestStoredAudioCopySurvivesAStricterCheck`,
+`TestIndexPassOmitsATrackThatWouldEndItsVersion`, `TestIndexPassFindsOrdinaryStreamsUniform`.

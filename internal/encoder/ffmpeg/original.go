@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"context"
+	"io"
 	"weak"
 
 	"github.com/maypok86/otter/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
+	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/inheritance"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/segment"
@@ -18,9 +20,13 @@ import (
 // planCopies adds the copied tracks to manifest, or the reasons that there are none.
 func (p *titleProbe) planCopies(ctx context.Context, manifest *segment.Manifest, limits remux.Limits) (err error) {
 	video, content := p.data.Description.Video, source.NewReader(source.LimitReadAhead(ctx, 0), p.file)
+	openContent := func() *io.SectionReader { return source.NewReader(markRemuxReads(ctx), p.file) }
 	source := p.data.NewRemuxSource(content, p.pages.LoadPage)
 	source.Pages, source.MayReadAll = p.pages, p.data.IsComplete
 	source.IsCached = video != nil && video.HasAllInheritedSets && p.isSmall() && p.file.NewSparseReader(ctx) != nil
+	if source.OpenContent = openContent; p.readsEveryPacket {
+		source.MayChange = func(stream *media.Stream) bool { return !p.facts.IsUniform(p.data.Description, stream) }
+	}
 	if stored := limits.Stored; stored != nil && len(stored.Original.Tracks) > 0 {
 		data, _ := reader.DecodeTitleData(stored) // The comparison of the probes reports the error.
 		source.StoredPlan = data.Remux

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/scan"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/media/remux"
 	"github.com/dimora/playhead/internal/problem"
@@ -250,4 +251,61 @@ func TestUnreadableChunkIsNoReasonForAReplacement(t *testing.T) {
 	_, err := title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 0, 1))
 	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 	require.NotErrorIs(t, err, media.ErrNeedsEncode)
+}
+
+func TestIndexPassOmitsATrackThatWouldEndItsVersion(t *testing.T) {
+	t.Parallel()
+	// The probe reads only the start of a source of this size.
+	const noise = "-f lavfi -i anoisesrc=d=2:r=48000:seed=1 -vf scale=640:360,setsar=1,noise=alls=90:allf=t"
+	const vp9 = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -crf 40 -b:v 0 -colorspace bt709"
+	for name, testCase := range map[string]struct {
+		extension, options, change string
+		omitted                    segment.Track
+	}{
+		"colours":   {"mp4", vp9 + " -an", "-colorspace bt470bg", segment.TrackOriginal},
+		"open GOP":  {"mkv", hevcEncoder + ":qp=36 -an", hevcEncoder + ":qp=36:open-gop=1 -t 3", segment.TrackOriginal},
+		"channels":  {"mkv", vp9 + " -c:a aac -ac 6", "-ac 8", firstAudioTrack.ToCopied()},
+		"Opus size": {"mkv", vp9 + " -c:a libopus", "-frame_duration 40", firstAudioTrack.ToCopied()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			generatePart := func(options string) string {
+				part := generateFile(t, "mkv", "-f lavfi -i testsrc2=r=25:d=3 %s -t 2 %s", noise, options)
+				return "file " + writeTemporaryFile(t, "part.mkv", part) + "\n"
+			}
+			regular := generatePart(testCase.options)
+			list := strings.Repeat(regular, 4) + generatePart(testCase.options+" "+testCase.change) + strings.Repeat(regular, 3)
+			title := newTestTitle(t, generateFile(t, testCase.extension, "-f concat -safe 0 -i %s -c copy",
+				writeTemporaryFile(t, "list", []byte(list))))
+			title.encoder.copyLimits.VideoBitsPerSecond = math.MaxInt32
+			sampled, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, title.file)
+			require.NoError(t, err)
+			require.NotNil(t, sampled.Manifest.FindTrack(testCase.omitted), sampled.Manifest.Original.Refusals)
+			original := title.indexSource(t).Manifest.Original
+			require.Contains(t, original.Refusals[testCase.omitted], "no encode can replace")
+			require.Equal(t, testCase.omitted == segment.TrackOriginal, original.Tracks == nil)
+			require.Zero(t, original.PairedAudio)
+		})
+	}
+}
+
+func TestIndexPassFindsOrdinaryStreamsUniform(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"hevc.mp4": hevcEncoder + " -c:a aac -ac 6", "hevc.mkv": hevcEncoder + ":repeat-headers=1 -c:a libopus",
+		"vp9.webm": vp9Encoder + " -c:a libopus", "av1.mp4": av1Encoder + " -c:a libopus -strict -2",
+	} {
+		title := indexWithOriginal(t, generateFilm(t, name, options))
+		data, err := reader.DecodeTitleData(title.Manifest)
+		require.NoError(t, err)
+		data.Description.Audio[0].ChannelCount = 6 // It is not stored.
+		content := scan.StartPass(t.Context(), title.file, nil)
+		loadPage := func(page uint32) ([]byte, error) { return title.LoadIndexPage(t.Context(), page) }
+		facts, err := scan.Title{Data: &data, LoadPage: loadPage}.ScanAll(t.Context(), content, nil)
+		content.Close()
+		require.NoError(t, err)
+		for _, stream := range data.Description.ListMediaStreams() {
+			require.True(t, facts.IsUniform(data.Description, stream), "%s: %s", name, stream.Codec)
+		}
+	}
 }

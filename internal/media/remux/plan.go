@@ -45,6 +45,9 @@ type Limits struct {
 	Stored *segment.Manifest
 	// NeedsReplacements excludes the tracks of which no encode can replace a segment: see media.ErrUnreplaceable.
 	NeedsReplacements bool
+
+	// refusals is the result of findUnverifiedTracks.
+	refusals map[segment.Track]error
 }
 
 // checkTrack returns the result of planning track, unless l excludes it.
@@ -52,7 +55,7 @@ func (l Limits) checkTrack(track *segment.TrackInfo, planErr error) error {
 	if planErr == nil && l.NeedsReplacements && track.NeedsFallback() {
 		return newRefusal("a segment of an earlier version could not be copied, and no encode can replace one of %s", track.Codec)
 	}
-	return planErr
+	return cmp.Or(planErr, l.refusals[track.Track])
 }
 
 // hasOnlyDecodedCopies reports whether l.Stored copies the packets of an audio track only into segments that a decoder checks.
@@ -65,8 +68,22 @@ func (l Limits) hasOnlyDecodedCopies(track segment.Track) bool {
 // NewPlan decides which tracks of a title are copied. It sets manifest.Original, and
 // segment.TrackInfo.CopiesPackets in manifest.Tracks. It fails only if the source cannot be read.
 func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, error) {
+	encodedTracks := slices.Clone(manifest.Tracks)
+	plan, err := planTracks(source, manifest, limits)
+	if err == nil {
+		limits.refusals, err = plan.findUnverifiedTracks(source, manifest, limits.Stored)
+	}
+	if err != nil || len(limits.refusals) == 0 {
+		return plan, err
+	}
+	manifest.Tracks = encodedTracks
+	return planTracks(source, manifest, limits)
+}
+
+// planTracks is NewPlan without a check of every segment.
+func planTracks(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, error) {
 	original := &manifest.Original
-	original.Refusals = map[segment.Track]string{}
+	*original = segment.Original{Refusals: map[segment.Track]string{}}
 	plan := &Plan{Audio: map[int]audioPlan{}}
 	if video := source.Description.Video; video != nil {
 		// After a switch between timescales, hls.js shifts its timeline by the reorder delay, which leaves a gap.
@@ -104,7 +121,7 @@ func NewPlan(source *Source, manifest *segment.Manifest, limits Limits) (*Plan, 
 	if limits.Stored == nil || limits.Stored.Original.PairedAudio != 0 {
 		pairAudio(manifest)
 	}
-	return plan, plan.omitUnverifiedTracks(source, manifest, limits.Stored)
+	return plan, nil
 }
 
 // pairAudio cuts the copied audio of an original at the times of its video, if that includes the default track.

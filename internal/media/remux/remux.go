@@ -35,6 +35,10 @@ type Source struct {
 	IsCached bool
 	// MayReadAll tells NewPlan that the source is within the read budget, or that this is an index pass.
 	MayReadAll bool
+	// MayChange is set by an index pass. It tells NewPlan that later packets of a stream can differ from its first ones.
+	MayChange func(*media.Stream) bool
+	// OpenContent, if set, gives NewPlan a Content with its own read plan.
+	OpenContent func() *io.SectionReader
 	// StoredPlan, if set, gives NewPlan the plan of Limits.Stored, if that has an original.
 	StoredPlan *Plan
 	// VisitPacket, if set, receives each packet of a video segment. isFirst marks the keyframe at its start.

@@ -40,6 +40,9 @@ type Facts struct {
 	captions captionVisitor
 	blocks   *matroska.Survey
 	essence  *mxf.Survey
+	// audioFormats is keyed by stream index.
+	videoFormat  *uniformity
+	audioFormats map[int]*uniformity
 }
 
 // timestamp is in the ticks of the container.
@@ -83,7 +86,7 @@ func (s *scanner) addVisitors() *Facts {
 			}
 		})
 	}
-	if s.isOpaque {
+	if s.addUniformityVisitors(facts); s.isOpaque {
 		return facts
 	}
 	facts.sizes = s.addSizeVisitor()
