@@ -9,16 +9,16 @@ import (
 
 // The fields of an Ogg page (RFC 3533, section 6).
 const (
-	pageHeaderBytes                           = 27
-	flagsOffset, serialOffset, sequenceOffset = 5, 14, 18
-	firstPageFlag                             = 2
-	maxPageBytes                              = 64 << 10
+	pageHeaderBytes                                          = 27
+	flagsOffset, granuleOffset, serialOffset, sequenceOffset = 5, 6, 14, 18
+	firstPageFlag                                            = 2
+	maxPageBytes                                             = 64 << 10
 )
 
 var pageSignature = []byte("OggS\x00")
 
 type oggPage struct {
-	offset           int64
+	offset, granule  int64
 	serial, sequence uint32
 	isFirst          bool
 }
@@ -26,6 +26,7 @@ type oggPage struct {
 // findPage returns the first page in [start, end), or one whose offset is end.
 func findPage(reader *container.Reader, start, end int64) (page oggPage, err error) {
 	page.offset, err = reader.FindSignature(start, end, pageSignature, pageHeaderBytes, func(header []byte) bool {
+		page.granule = int64(binary.LittleEndian.Uint64(header[granuleOffset:]))
 		page.serial = binary.LittleEndian.Uint32(header[serialOffset:])
 		page.sequence = binary.LittleEndian.Uint32(header[sequenceOffset:])
 		page.isFirst = header[flagsOffset] == firstPageFlag && page.sequence == 0
@@ -37,7 +38,7 @@ func findPage(reader *container.Reader, start, end int64) (page oggPage, err err
 // FindOggPassages returns the links of a chained file, or nil. Unless readsAll, it first samples the file.
 func FindOggPassages(reader *container.Reader, readsAll bool) ([]container.Passage, error) {
 	if !readsAll {
-		if isChained, err := sampleOggPages(reader); !isChained || err != nil {
+		if mayBeChained, err := sampleOggPages(reader); !mayBeChained || err != nil {
 			return nil, err
 		}
 	}
@@ -53,29 +54,39 @@ func FindOggPassages(reader *container.Reader, readsAll bool) ([]container.Passa
 	}
 }
 
-// sampleCount is the number of evenly spaced pages that sampleOggPages reads.
-const sampleCount = 32
-
-// sampleOggPages reports whether a sample of the pages has a stream that the first link lacks, or a falling sequence number.
-func sampleOggPages(reader *container.Reader) (isChained bool, _ error) {
-	sequences := map[uint32]uint32{}
-	for page := (oggPage{offset: -1, isFirst: true}); page.isFirst && page.offset < reader.Size(); {
-		var err error
-		if page, err = findPage(reader, page.offset+1, reader.Size()); err != nil {
-			return false, err
+// sampleOggPages reports whether the file can have a later link. With random serial numbers, that has another stream than the
+// first link, or is a copy or a cut of it, so that its sequence numbers and granule positions fall.
+func sampleOggPages(reader *container.Reader) (mayBeChained bool, _ error) {
+	// A muxer without random numbers counts its streams.
+	const minRandomSerial = 1 << 16
+	latest, tailStart := map[uint32]oggPage{}, max(reader.Size()-2*maxPageBytes, 0)
+	// Each sample lies a quarter further than the one before it, so the start of a link is small beside the pages before it.
+	for start, isHead := int64(0), true; start < reader.Size(); {
+		end := start + maxPageBytes
+		if start >= tailStart {
+			end = reader.Size()
 		}
-		sequences[page.serial] = 0
-	}
-	for index := range int64(sampleCount) {
-		start := (reader.Size() - maxPageBytes) * (index + 1) / sampleCount
-		page, err := findPage(reader, start, start+maxPageBytes)
-		if sequence, isKnown := sequences[page.serial]; err != nil {
-			return false, err
-		} else if page.offset < start+maxPageBytes && (!isKnown || page.sequence < sequence) {
-			return true, nil
-		} else if page.offset < start+maxPageBytes {
-			sequences[page.serial] = page.sequence
+		for offset := start; ; {
+			page, err := findPage(reader, offset, end)
+			previous, isKnown := latest[page.serial]
+			if offset = page.offset + 1; err != nil {
+				return false, err
+			} else if page.offset >= end {
+				break
+			}
+			if isHead = isHead && page.isFirst; page.granule < 0 { // No packet ends in the page.
+				page.granule = previous.granule
+			}
+			if page.serial < minRandomSerial || !isKnown && !isHead || isKnown && page.precedes(previous) {
+				return true, nil
+			}
+			latest[page.serial] = page
 		}
+		start = max(end, min(end+end/4, tailStart))
 	}
 	return false, nil
+}
+
+func (p oggPage) precedes(other oggPage) bool {
+	return p.sequence <= other.sequence || p.granule < other.granule
 }
