@@ -27,6 +27,13 @@ func clearLaterRange(data []byte) { clear(data[len(data)*56/100 : len(data)*60/1
 
 func randomizeMiddleRange(data []byte) { _, _ = rand.NewChaCha8([32]byte{}).Read(getMiddleRange(data)) }
 
+// shortenMiddleJPEG puts an end marker into the data of one picture.
+func shortenMiddleJPEG(data []byte) {
+	const scanMarker, endMarker = "\xFF\xDA", "\xFF\xD9"
+	_, picture, _ := bytes.Cut(getMiddleRange(data), []byte(scanMarker))
+	copy(picture[bytes.Index(picture, []byte(endMarker))/2:], endMarker)
+}
+
 // generateDamagedSource returns the test signal, with noise that gives the frames similar sizes, after applyDamage.
 func generateDamagedSource(t *testing.T, extension, options string, applyDamage func([]byte)) []byte {
 	data := signal{extension: extension, options: options + " -an", videoFilter: "noise=alls=20:allf=t"}.generateSource(t)
@@ -51,6 +58,8 @@ func TestDamagedFramesAreRefused(t *testing.T) {
 		"ogv_hole":             {"ogv", "-c:v libtheora -q:v 9 -g 37 -page_duration 1", clearMiddleRange, true},
 		"mpg_hole":             {"mpg", "-c:v mpeg2video -q:v 2 -g 12", clearMiddleRange, true},
 		"avi_hole":             {"avi", mpeg4Options, clearMiddleRange, true},
+		"avi_mjpeg":            {"avi", "-c:v mjpeg -q:v 2", shortenMiddleJPEG, true},
+		"mov_mjpeg":            {"mov", "-c:v mjpeg -q:v 2", shortenMiddleJPEG, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/encoder/ffmpeg/transcode"
 	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
 	"github.com/dimora/playhead/internal/source"
 )
 
@@ -81,4 +83,19 @@ func TestListedVideoWithoutPacketsAddsNoFullRead(t *testing.T) {
 	readBytes := title.file.readBytes.Load()
 	// The other reads of the probe take 1.2 times the size.
 	expectSymptom(t, readBytes >= title.file.Size()*3/2, "the probe reads %d bytes of a source of %d", readBytes, title.file.Size())
+}
+
+func TestDamageWithinAFrameIsNotCopied(t *testing.T) {
+	t.Parallel()
+	data := generateDamagedSource(t, "mp4", h264Options, func([]byte) {})
+	title := probeWithOriginal(t, data)
+	intact := title.remuxTrack(t, segment.TrackOriginal)
+	samples, err := fragment.ParseSamples(intact[1])
+	require.NoError(t, err)
+	frame := samples[1].Data
+	data[bytes.Index(data, frame)+len(frame)/2] ^= 0x10
+	_, err = title.encodeRun(t, segment.Track360p, 0, 1)
+	require.ErrorIs(t, err, transcode.ErrDamagedFrame)
+	_, err = title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 0, 1))
+	expectSymptom(t, err == nil, "the original has a frame that does not decode")
 }

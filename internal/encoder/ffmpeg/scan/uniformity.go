@@ -48,8 +48,8 @@ func (s *scanner) addUniformityVisitors(facts *Facts) {
 	if s.content.pass == nil || !s.isIndexed() {
 		return
 	}
-	addPacket := map[string]func(*uniformity, *packet){"hevc": addHEVCPacket, "vp9": addVP9Packet, "av1": addAV1Packet}[s.video.Codec]
-	if addPacket != nil && !s.isOpaque {
+	adders := map[string]func(*uniformity, *packet){"hevc": addHEVCPacket, "vp9": addVP9Packet, "av1": addAV1Packet}
+	if addPacket := adders[s.video.Codec]; addPacket != nil && !s.isOpaque {
 		facts.videoFormat = &uniformity{}
 		s.addVideoVisitor(func(current *packet) { addPacket(facts.videoFormat, current) })
 	}

@@ -33,6 +33,9 @@ var damageMessage = regexp.MustCompile("^(" + resident.CorruptFrameMessage + "|"
 // concealmentMessage matches what the H.264 decoder logs for a frame whose error flag its threads can lose.
 var concealmentMessage = regexp.MustCompile(`concealing \d+ DC, \d+ AC, \d+ MV errors in (.) frame$`)
 
+// incompleteScanMessage matches what the JPEG decoder logs before it outputs a part of a picture as a valid frame.
+var incompleteScanMessage = regexp.MustCompile(`^(error y=\d+ x=\d+|overread \d+)$`)
+
 // resynchronizationMessage matches what the demuxers of FLV, Ogg and ASF log when they skip damaged bytes.
 var resynchronizationMessage = regexp.MustCompile(`^(Packet mismatch|CRC mismatch|ff asf bad header)`)
 
@@ -53,6 +56,7 @@ type damageMonitor struct {
 	lastIndex uint32
 	// isProvisional means that a decode with one thread will confirm any damage.
 	isProvisional bool
+	isJPEG        bool
 
 	mutex          sync.Mutex
 	hasStarted     bool
@@ -64,9 +68,11 @@ type damageMonitor struct {
 	slicelessCount int
 }
 
-// newDamageMonitor returns the monitor of one input for a video that ends at the media time end.
-func newDamageMonitor(in input.Input, end time.Duration, isProvisional bool) *damageMonitor {
-	return &damageMonitor{in: in, lastIndex: segment.ToIndex(end - time.Second), isProvisional: isProvisional}
+// newDamageMonitor returns the monitor of one input for a video of codec that ends at the media time end.
+func newDamageMonitor(in input.Input, codec string, end time.Duration, isProvisional bool) *damageMonitor {
+	return &damageMonitor{
+		in: in, lastIndex: segment.ToIndex(end - time.Second), isProvisional: isProvisional, isJPEG: codec == "mjpeg",
+	}
 }
 
 func (m *damageMonitor) visitLine(line string) {
@@ -82,6 +88,8 @@ func (m *damageMonitor) visitLine(line string) {
 		// Before the start, a B-frame can lack a reference, and the analysis of a source decodes other frames.
 		m.hasConcealed = m.hasConcealed || m.hasStarted || (m.in.Command.Feed != nil || m.isProvisional) && concealment[1] != "B"
 		m.lastMessage = concealment[0]
+	case m.isJPEG && incompleteScanMessage.MatchString(line):
+		m.hasConcealed, m.lastMessage = m.hasConcealed || m.hasStarted || m.in.Command.Feed != nil || m.isProvisional, line
 	case line == acceptedMessage:
 		m.hasStarted = true
 	case line == rejectedMessage:

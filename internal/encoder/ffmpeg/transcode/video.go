@@ -137,7 +137,7 @@ func (r *videoRun) encodeInput(ctx context.Context, in input.Input, timeRange me
 		}
 	}
 	firstFrame, _ := r.computeJobFrames()
-	damage := newDamageMonitor(in, r.video.End-r.Origin, r.needsSingleThreadRetry(in))
+	damage := newDamageMonitor(in, r.video.Codec, r.video.End-r.Origin, r.needsSingleThreadRetry(in))
 	formats := &formatMonitor{video: r.video, ladderVideo: r.LadderVideo, format: r.format, firstFrame: firstFrame}
 	if r.video.FollowsOrientationMessages() && !r.followsOrientation {
 		formats.hasOrientation = cmp.Or(in.HasFedOrientation, new(atomic.Bool))
