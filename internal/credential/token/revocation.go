@@ -2,6 +2,7 @@ package token
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -10,6 +11,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/dimora/playhead/internal/credential/keyfile"
 	"github.com/dimora/playhead/internal/wait"
@@ -23,9 +27,13 @@ const (
 	revocationReadTimeout = 5 * time.Second
 )
 
-// revocationPattern captures the claim, the rest of the line, and that rest without quotes, a final separator or a comment.
-// Both are revoked, because a value can contain those characters.
-var revocationPattern = regexp.MustCompile(`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(["']?(.+?)["']?\s*[,;]?(?:\s+#.*)?)$`)
+// quotes includes those that word processors insert.
+const quotes = `"'“”„‘’‚«»`
+
+// revocationPattern captures the claim, the rest of the line, its opening quote, and that rest without quotes, a final separator
+// or a comment. Both are revoked, because a value can contain those characters.
+var revocationPattern = regexp.MustCompile(
+	`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(([` + quotes + `]?)(.+?)[` + quotes + `]?\s*[,;]?(?:\s+#.*)?)$`)
 
 var valueSeparatorPattern = regexp.MustCompile(`[,;]?\s+`)
 
@@ -55,20 +63,34 @@ func (l *revocationList) readEntries() (map[revocation]bool, error) {
 	file, err := keyfile.Read(l.path)
 	entries := map[revocation]bool{}
 	for number, line := range file.IterateLines {
-		if match := revocationPattern.FindStringSubmatch(line); match != nil {
-			claim := strings.ToLower(match[1])
-			entries[revocation{claim, match[2]}], entries[revocation{claim, match[3]}] = true, true
-			// Without quotes, "ada bob" can be one value or a list.
-			if !strings.ContainsAny(match[2][:1], `"'`) {
-				for _, value := range valueSeparatorPattern.Split(match[3], -1) {
-					entries[revocation{claim, value}] = value != ""
-				}
+		claim, values, lineErr := parseRevocation(line)
+		for _, value := range values {
+			// macOS stores accents decomposed, and keyboards compose them.
+			for _, form := range []string{value, norm.NFC.String(value), norm.NFD.String(value)} {
+				entries[revocation{claim, form}] = form != ""
 			}
-		} else if err == nil {
-			err = fmt.Errorf(`%s, line %d: expected "sub VALUE" or "jti VALUE"`, l.path, number)
+		}
+		if err == nil && lineErr != nil {
+			err = fmt.Errorf("%s, line %d: %w", l.path, number, lineErr)
 		}
 	}
 	return entries, err
+}
+
+// parseRevocation returns each value that line can mean.
+func parseRevocation(line string) (claim string, values []string, err error) {
+	match := revocationPattern.FindStringSubmatch(line)
+	if match == nil {
+		return "", nil, errors.New(`expected "sub VALUE" or "jti VALUE"`)
+	}
+	rest, isQuoted, value := match[2], match[3] != "", match[4]
+	if values = []string{rest, value}; !isQuoted { // "ada bob" can be one value or a list.
+		values = append(values, valueSeparatorPattern.Split(value, -1)...)
+	}
+	if strings.ContainsRune(value, utf8.RuneError) {
+		err = errors.New("the value is not UTF-8, so no token has it: save the file as UTF-8")
+	}
+	return strings.ToLower(match[1]), values, err
 }
 
 // revocationRead is the result of a readEntries that began at startedAt.

@@ -317,6 +317,18 @@ func TestUnquotedRevocationWithSpacesCoversEachReading(t *testing.T) {
 	}
 }
 
+func TestRevocationOfAnotherSpellingAppliesOrIsAnError(t *testing.T) {
+	list := &revocationList{path: filepath.Join(t.TempDir(), "revoked.txt")}
+	for content, isValid := range map[string]bool{
+		"sub jose\u0301": true, "sub “josé”": true, "sub josé # Jos\xe9": true, "sub jos\xe9": false, "\ufeffsub jos\xe9": false,
+	} {
+		require.NoError(t, os.WriteFile(list.path, []byte(content), 0o600))
+		entries, err := list.readEntries()
+		require.Equal(t, isValid, entries[revocation{"sub", "josé"}], "%q", content)
+		require.Equal(t, isValid, err == nil, "%q", content)
+	}
+}
+
 func TestHungRevocationFileIsAFaultUntilItIsReplaced(t *testing.T) {
 	t.Parallel()
 	config := Config{KeysPath: writeKeyFile(t), RevocationsPath: filepath.Join(t.TempDir(), "revoked.txt")}
