@@ -121,6 +121,10 @@ func SetRedirect(header http.Header, location string) {
 // waitForResponse returns the status for a subrequest: 204 if the poll should follow, and otherwise that of a redirect.
 func (h *Handler) waitForResponse(ctx context.Context, key requestKey, suffix string, header http.Header) int {
 	resumed, isKnown := h.redirected.LoadAndDelete(key)
+	if !isKnown && key.method == http.MethodHead { // With its cache on, nginx sends the polls of a HEAD request as GET.
+		key.method = http.MethodGet
+		resumed, isKnown = h.redirected.LoadAndDelete(key)
+	}
 	if !isKnown {
 		return http.StatusNoContent
 	}

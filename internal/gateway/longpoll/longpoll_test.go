@@ -72,6 +72,20 @@ func TestWaitsCoverTheLongestHoldWithShortTimeouts(t *testing.T) {
 	})
 }
 
+func TestWaitOfAHeadRequestFindsItsPollThatNginxHasConverted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, _ := newEchoHandler(1200 * time.Millisecond)
+		for _, step := range []struct{ method, value, location string }{
+			{http.MethodGet, "id", pollLocation}, {http.MethodHead, "id+" + waitMarker + "+", waitLocation}, {http.MethodGet, "id+", ""},
+		} {
+			request, response := httptest.NewRequestWithContext(t.Context(), step.method, "/", nil), httptest.NewRecorder()
+			request.Header.Set(pollHeader, step.value)
+			handler.ServeHTTP(response, request)
+			require.Equal(t, step.location, response.Header().Get("X-Accel-Redirect"), step.value)
+		}
+	})
+}
+
 func TestRequestEndsWithoutAPollThatHasItsCredentials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, causes := newEchoHandler(time.Minute)
