@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 func TestNginxLabelsACachedSegmentByTheTitlesCurrentProtection(t *testing.T) {
@@ -37,6 +40,30 @@ func TestNginxLabelsACachedSegmentByTheTitlesCurrentProtection(t *testing.T) {
 		require.Equal(t, []string{"no-store"}, ownResponse.Header["Cache-Control"])
 		require.NoError(t, cluster.Stop())
 	}
+}
+
+func TestNginxKeepsNoPlaintextOfATitleThatWasEncryptedLater(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	source, identity := createFilmSource(t, 4*time.Second), filepath.Join(t.TempDir(), "identity.key")
+	runProgram(t, playheadPath, "keygen", identity)
+	dataDirectory, cacheDirectory, path := t.TempDir(), t.TempDir(), ""
+	for _, expectedStatus := range []int{http.StatusOK, http.StatusGone} {
+		cluster := startClusterIn(t, dataDirectory, source, "--identity", identity)
+		proxy := startNginx(t, []string{cluster.Gateways[0], cluster.Gateways[0]}, "/var/cache", cacheDirectory)
+		title, err := (&client.Client{BaseURL: proxy.baseURL}).GetTitle(t.Context(), "film.mp4")
+		require.NoError(t, err)
+		path = cmp.Or(path, title.Renditions[0].FormatSegmentURL(0))
+		require.Equal(t, expectedStatus, sendRequest(t, http.MethodGet, proxy.baseURL+path, nil).Status)
+		require.NoError(t, cluster.Stop())
+		film := filepath.Join(source, "film.mp4")
+		runProgram(t, playheadPath, "seal", "--force", "-i", identity, film, film)
+	}
+	var symptom error
+	if cachedFiles := strings.Fields(runProgram(t, "find", cacheDirectory, "-type", "f")); len(cachedFiles) > 0 {
+		symptom = fmt.Errorf("the cache of nginx has %d files, expected 0", len(cachedFiles))
+	}
+	knownbug.Expect(t, symptom)
 }
 
 func TestDocumentedPathPrefixLogsNoToken(t *testing.T) {

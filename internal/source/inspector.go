@@ -32,6 +32,12 @@ type RemoteCatalog interface {
 	IsRemote() bool
 }
 
+// ThrottledCatalog is a Catalog whose calls can fail with ErrThrottled.
+type ThrottledCatalog interface {
+	// HasHeadroom reports whether the source has refused few requests recently.
+	HasHeadroom() bool
+}
+
 // ChunkInspector is a Catalog with titles that consist of several objects.
 type ChunkInspector interface {
 	// FindEndChunks returns the object names of the first and the last chunk of a title, or none if it is one object.

@@ -122,10 +122,12 @@ func (t *Tracker) LookUpStatus(ctx context.Context, id string) *Observation[Stat
 	return status
 }
 
-// selectRefreshInterval retries a failure early, unless the source is throttling and the title can play without an answer.
+// selectRefreshInterval retries a failure early, unless the source is still throttling and the title can play without an answer.
 func (t *Tracker) selectRefreshInterval(status *Observation[Status]) time.Duration {
+	catalog, canThrottle := t.config.Catalog.(source.ThrottledCatalog)
+	isThrottled := errors.Is(status.Err, source.ErrThrottled) && (!canThrottle || !catalog.HasHeadroom())
 	switch {
-	case status.Err != nil && (!status.Value.HasTitle() || !errors.Is(status.Err, source.ErrThrottled)),
+	case status.Err != nil && (!status.Value.HasTitle() || !isThrottled),
 		status.Err == nil && status.Value.chunks.isUnreadable:
 		return statusRetryInterval
 	case t.isSourceRemote() && !status.Value.IsNewerThanMarkers():

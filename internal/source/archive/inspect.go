@@ -22,6 +22,12 @@ const parallelSidecarStats = 8
 // IsRemote implements source.RemoteCatalog.
 func (c *Catalog) IsRemote() bool { return c.store.IsRemote() }
 
+// HasHeadroom implements source.ThrottledCatalog.
+func (c *Catalog) HasHeadroom() bool {
+	manifests, canThrottle := c.manifests.(objectstore.Throttler)
+	return (c.throttler == nil || c.throttler.HasHeadroom()) && (!canThrottle || manifests.HasHeadroom())
+}
+
 // IsEncrypted implements source.Inspector.
 func (c *Catalog) IsEncrypted(ctx context.Context, name string) (bool, error) {
 	if err := checkTitleName(name); err != nil || sealed.IsEncryptedName(name) {

@@ -22,6 +22,8 @@ const (
 type Throttler interface {
 	// WaitForHeadroom returns once the server refuses few requests, or fails when ctx ends.
 	WaitForHeadroom(ctx context.Context) error
+	// HasHeadroom reports whether WaitForHeadroom would return at once.
+	HasHeadroom() bool
 }
 
 // retryBudget is shared by all reads of one bucket. The zero value is full.
@@ -40,9 +42,12 @@ func (b *retryBudget) addTokens(count float64) (available float64) {
 	return maxRetryTokens - usedTokens
 }
 
+// HasHeadroom implements Throttler.
+func (s *s3Store) HasHeadroom() bool { return s.budget.addTokens(0) >= maxRetryTokens/2 }
+
 // WaitForHeadroom implements Throttler. Background reads pause while half of the budget is left for the others.
 func (s *s3Store) WaitForHeadroom(ctx context.Context) error {
-	for s.budget.addTokens(0) < maxRetryTokens/2 {
+	for !s.HasHeadroom() {
 		if err := wait.Sleep(ctx, backgroundPollInterval); err != nil {
 			return err
 		}
