@@ -35,6 +35,9 @@ const quotes = `"'“”„‘’‚«»`
 var revocationPattern = regexp.MustCompile(
 	`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(([` + quotes + `]?)(.+?)[` + quotes + `]?\s*[,;]?(?:\s+#.*)?)$`)
 
+// joinedLinesPattern captures the two parts of "sub adasub bob", which an append to a file without a final newline gives.
+var joinedLinesPattern = regexp.MustCompile(`^(?i)(\w+\W+[^\s#]+?)((?:sub|jti)[:=]?\s+\S+)$`)
+
 var valueSeparatorPattern = regexp.MustCompile(`[,;]?\s+`)
 
 // revocation is the name and the value of a claim.
@@ -63,11 +66,11 @@ func (l *revocationList) readEntries() (map[revocation]bool, error) {
 	file, err := keyfile.Read(l.path)
 	entries := map[revocation]bool{}
 	for number, line := range file.IterateLines {
-		claim, values, lineErr := parseRevocation(line)
-		for _, value := range values {
+		readings, lineErr := parseRevocation(line)
+		for _, reading := range readings {
 			// macOS stores accents decomposed, and keyboards compose them.
-			for _, form := range []string{value, norm.NFC.String(value), norm.NFD.String(value)} {
-				entries[revocation{claim, form}] = form != ""
+			for _, form := range []string{reading.value, norm.NFC.String(reading.value), norm.NFD.String(reading.value)} {
+				entries[revocation{reading.claim, form}] = form != ""
 			}
 		}
 		if err == nil && lineErr != nil {
@@ -77,20 +80,30 @@ func (l *revocationList) readEntries() (map[revocation]bool, error) {
 	return entries, err
 }
 
-// parseRevocation returns each value that line can mean.
-func parseRevocation(line string) (claim string, values []string, err error) {
+// parseRevocation returns everything that line can mean.
+func parseRevocation(line string) (readings []revocation, err error) {
 	match := revocationPattern.FindStringSubmatch(line)
 	if match == nil {
-		return "", nil, errors.New(`expected "sub VALUE" or "jti VALUE"`)
+		return nil, errors.New(`expected "sub VALUE" or "jti VALUE"`)
 	}
-	rest, isQuoted, value := match[2], match[3] != "", match[4]
-	if values = []string{rest, value}; !isQuoted { // "ada bob" can be one value or a list.
+	claim, rest, isQuoted, value := strings.ToLower(match[1]), match[2], match[3] != "", match[4]
+	values := []string{rest, value}
+	if !isQuoted { // "ada bob" can be one value or a list.
 		values = append(values, valueSeparatorPattern.Split(value, -1)...)
+	}
+	for _, value := range values {
+		readings = append(readings, revocation{claim, value})
+	}
+	if joined := joinedLinesPattern.FindStringSubmatch(line); joined != nil {
+		for _, part := range joined[1:] {
+			partReadings, _ := parseRevocation(part) // The whole line is valid.
+			readings = append(readings, partReadings...)
+		}
 	}
 	if strings.ContainsRune(value, utf8.RuneError) {
 		err = errors.New("the value is not UTF-8, so no token has it: save the file as UTF-8")
 	}
-	return strings.ToLower(match[1]), values, err
+	return readings, err
 }
 
 // revocationRead is the result of a readEntries that began at startedAt.

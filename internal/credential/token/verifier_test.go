@@ -329,6 +329,14 @@ func TestRevocationOfAnotherSpellingAppliesOrIsAnError(t *testing.T) {
 	}
 }
 
+func TestRevocationThatIsAppendedToAnUnterminatedLineKeepsBoth(t *testing.T) {
+	for _, line := range []string{"sub adajti 7", `sub: "ada"jti: 7`} {
+		readings, err := parseRevocation(line)
+		require.NoError(t, err)
+		require.Subset(t, readings, []revocation{{"sub", "ada"}, {"jti", "7"}}, line)
+	}
+}
+
 func TestHungRevocationFileIsAFaultUntilItIsReplaced(t *testing.T) {
 	t.Parallel()
 	config := Config{KeysPath: writeKeyFile(t), RevocationsPath: filepath.Join(t.TempDir(), "revoked.txt")}
