@@ -104,9 +104,12 @@ func describeStatus(text *report, status *client.Status) {
 }
 
 func formatForecast(store *client.StoreStatus) string {
-	if store.IsGrowthUnknown {
+	switch {
+	case store.ColdTier != nil && store.ColdTier.IsWritable:
+		return "bounded by the cold tier"
+	case store.IsGrowthUnknown:
 		return "growth unknown"
-	} else if store.SecondsUntilFull == nil {
+	case store.SecondsUntilFull == nil:
 		return "not growing"
 	}
 	fullAt := time.Unix(int64(min(max(*store.SecondsUntilFull, 1), math.MaxInt32/2)), 0)
