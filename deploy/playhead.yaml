@@ -3,7 +3,8 @@
 tls-dir: /etc/playhead/tls
 stores: [store-1.internal:7000, store-2.internal:7000, store-3.internal:7000]
 schedulers: [scheduler-1.internal:7100, scheduler-2.internal:7100]
-source: s3://archive/titles
+# The ARCHIVE of playhead onboard.
+source: s3://archive
 # For chunk manifests outside the source:
 # manifests: s3://manifests
 segment-keys: /etc/playhead/segment.keys
@@ -13,6 +14,8 @@ store:
   peers: [1=store-1.internal:7000, 2=store-2.internal:7000, 3=store-3.internal:7000]
   listen: ":7000"
   data-dir: /var/lib/playhead/store
+  # See docs/cold-tier.md. It needs S3 credentials in store.env.
+  # cold-tier: s3://segments
   metrics-listen: ":9700"
 
 scheduler:

@@ -1,5 +1,5 @@
 # The settings of all pods. A key at the top level applies to each command that has that flag, and a section to one command.
-source: s3://archive/titles
+source: s3://archive
 tls-dir: /run/playhead/tls
 segment-keys: /run/playhead/segment/segment.keys
 token-keys: /run/playhead/token/token.keys
