@@ -67,6 +67,6 @@ A 160 MiB MP4 with a parameter set between keyframes, whose packet audit c36299b
 | `TestReviewFindsSilenceWhoseAudioIsInAMissingChunk` (expected to fail), `TestReviewFindsSilenceOfAStillImageBesideAMissingChunk`, `TestReviewThatLacksAChunkDoesNotPass`, `TestReviewThatLacksAChunkStillFindsAWrongSegment` | A lost chunk hides no defect | `TestUpgradeKeepsOnlyVersionsWithTheSameOutput/silence_whose_audio_is_in_a_missing_chunk_is_refused`, and the cases without a chunk of the first row's test |
 | `TestReviewFindsALaterFrameInAShortPauseOfAProgramStream` (expected to fail) | A pause shows the frame before it | `TestUpgradeKeepsOnlyVersionsWithTheSameOutput/a_short_pause_of_a_program_stream_shows_the_frame_before_it` |
 | `TestReviewSeparatesAnOriginalWithTheFixedTimescale` (expected to fail) | A playlist has one timescale | `TestUpgradeKeepsTheFirstOriginalsAndGivesNewOnesTheTimescaleOfTheRenditions` |
-| The review in `TestBrokenFFprobeFailsProbesEncodesAndReviews`. The script `leads/review_passes_with_broken_ffprobe` | A broken worker decides nothing | A failed probe changes nothing: the first row's test, and `TestBrokenFFprobeFailsProbesAndEncodes`. The script still passes |
+| The review in `TestBrokenFFprobeFailsProbesEncodesAndReviews`. The script `leads/review_passes_with_broken_ffprobe` | A broken worker decides nothing | A failed probe changes nothing: the first row's test, and `TestBrokenFFprobeFailsProbesAndChangesNoEncode`. The script still passes |
 | `TestReviewReplacesAnOutdatedManifest`, `TestReviewThatFindsADefectGivesANewVersion`, `TestUnansweredReviewDelaysPlaybackOnce` | Gateways follow the result, and ready segments need no worker | Their successors in `httpapi/upgrade_test.go`, and `TestTitlesOfEarlierReleasesPlayWithoutAWorker` |
 | `TestDigestRecordOfOtherBytesSupersedesTheVersion` | A rebuild never yields other bytes | `TestRebuildUsesTheManifestUnderWhichItsDigestWasStored`, `TestRebuildFromADamagedCopyIsAFailureOfTheWorker`. The script `zones/upgrade_breaks_rotated_digest_only_original` passes, and its title is in the store of c36299b |

@@ -16,4 +16,6 @@ type TimeRange struct {
 	Start, End time.Duration
 	// SamplingTimes, if set, holds the only timestamps whose frames are shown, in ascending order.
 	SamplingTimes []time.Duration
+	// IsSample means that subtitles without their own cue point can be omitted.
+	IsSample bool
 }

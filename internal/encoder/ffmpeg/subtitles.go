@@ -81,6 +81,7 @@ const neighborMargin = time.Minute
 func (r *titleReader) readNeighbors(timeRange media.TimeRange) (neighbors [][]byte, _ error) {
 	packets := container.NewReader(r.Source)
 	timeRange.Start, timeRange.End = timeRange.Start-neighborMargin, timeRange.End+neighborMargin
+	timeRange.IsSample = true
 	excerpt, err := r.Data.GetIndex().FindExcerpt(packets, r.LoadPage, timeRange)
 	for index := 0; excerpt != nil && reader.IgnoreDamage(err) == nil && index < len(excerpt.Samples); index++ {
 		packet, readErr := excerpt.ReadPayload(packets, excerpt.Samples[index])

@@ -227,6 +227,17 @@ func TestNeighborsDecideWhetherABackslashInAnEmbeddedCueIsText(t *testing.T) {
 	}
 }
 
+func TestNeighborsOfACueAreReadByTheirCuePoints(t *testing.T) {
+	t.Parallel()
+	videoPath := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=192x128:r=10:d=80 -c:v rawvideo"))
+	subRip := writeTemporaryFile(t, "a.srt",
+		[]byte("1\n00:00:01,000 --> 00:00:02,000\nthe FBI\\Nand me\n\n2\n00:00:50,000 --> 00:00:51,000\nYes,\\Nsir\n"))
+	title := probeTitle(t, generateFile(t, "mkv", "-i %s -i %s -c copy", videoPath, subRip))
+	title.file.readBytes.Store(0)
+	require.Contains(t, title.encodeCues(t, 0), "the FBI\nand me")
+	require.Less(t, title.file.readBytes.Load(), title.file.Size()/4)
+}
+
 func TestCueWithABackslashIsRefusedOnlyIfAMissingChunkCanChangeItsText(t *testing.T) {
 	t.Parallel()
 	videoPath := writeTemporaryFile(t, "video.mkv", generateFile(t, "mkv", "-f lavfi -i color=s=96x96:r=10:d=80 -c:v rawvideo"))

@@ -17,10 +17,11 @@ func requireWorkerError(t *testing.T, err error, script string) {
 	require.NotErrorIs(t, err, segment.ErrSuperseded, script)
 }
 
-func TestBrokenFFprobeFailsProbesAndEncodes(t *testing.T) {
+func TestBrokenFFprobeFailsProbesAndChangesNoEncode(t *testing.T) {
 	scanned := signal{extension: "nut", frameRate: 5}.generateSource(t)
 	channelChange := generateChannelChange(t, "anull", "pan=5.1|FL=c0")
 	title, scriptPath := probeTitle(t, channelChange), wrapProgram(t, "ffprobe")
+	expected := title.encodeWithInit(t, firstAudioTrack, 1)
 	for _, script := range []string{
 		// The first two spare the self-test, as a fault that has ended by then does.
 		`[ "$4" = lavfi ] || { echo error while loading shared libraries >&2; exit 127; }`,
@@ -31,8 +32,7 @@ func TestBrokenFFprobeFailsProbesAndEncodes(t *testing.T) {
 		require.NoError(t, os.WriteFile(scriptPath, []byte(`[[ "$*" = *-real_time* ]] || { `+script+"; }"), 0o600))
 		_, err := title.encoder.Probe(t.Context(), segment.TitleRef{}, &memoryFile{data: scanned})
 		requireWorkerError(t, err, script)
-		_, err = title.encodeRun(t, firstAudioTrack, 1, 2)
-		requireWorkerError(t, err, script)
+		require.Equal(t, expected, title.encodeWithInit(t, firstAudioTrack, 1), script)
 	}
 }
 

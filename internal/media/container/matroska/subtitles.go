@@ -21,6 +21,8 @@ const (
 	// subtitleMargin bounds the distance between a subtitle block and the other tracks' blocks of the same time.
 	subtitleMargin   = time.Second
 	maxSubtitleBytes = 1 << 20
+	// clusterHeadBytes is the part of a cluster that is loaded before the search for a block in it starts.
+	clusterHeadBytes = 2 << 20
 )
 
 // Values of ContentCompAlgo.
@@ -119,7 +121,9 @@ func (i *Index) findSubtitleExcerpt(
 	offset, err := i.findCluster(reader, loadPage, search.start)
 	if err == nil && track.Subtitles.CuePage != nil {
 		var page []byte
-		if page, err = loadPage(*track.Subtitles.CuePage); err == nil {
+		if page, err = loadPage(*track.Subtitles.CuePage); err == nil && timeRange.IsSample {
+			err = search.addListedBlocks(page)
+		} else if err == nil {
 			err = search.addIndexedBlocks(page, offset)
 		}
 	}
@@ -183,6 +187,25 @@ func (s *subtitleSearch) addIndexedBlocks(page []byte, offset int64) error {
 	for cue := range container.DecodeSamples(page) {
 		if err == nil && cue.PTS <= s.end && cue.PTS+cue.Duration > s.start && !s.knownTimes[cue.PTS] {
 			err = s.addBlocksUntil(cue.Offset, cue.PTS, func(sample container.Sample) bool {
+				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < container.SearchBytes
+			})
+		}
+	}
+	return err
+}
+
+// addListedBlocks is addIndexedBlocks without the clusters between the cue points, and the ends of their own.
+func (s *subtitleSearch) addListedBlocks(page []byte) (err error) {
+	cues := slices.DeleteFunc(slices.Collect(container.DecodeSamples(page)), func(cue container.Sample) bool {
+		return cue.PTS > s.end || cue.PTS+cue.Duration <= s.start
+	})
+	for index := range cues {
+		cues[index].Size = min(clusterHeadBytes, s.reader.Size()-cues[index].Offset)
+	}
+	s.reader.PlanReads(cues...)
+	for _, cue := range cues {
+		if err == nil && !s.knownTimes[cue.PTS] {
+			err = s.addBlocks(cue.Offset, func(sample container.Sample) bool {
 				return !s.knownTimes[cue.PTS] && sample.Offset-cue.Offset < container.SearchBytes
 			})
 		}
