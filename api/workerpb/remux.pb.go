@@ -35,6 +35,8 @@ type RemuxRequest struct {
 	AwaitedScan *Scan `protobuf:"bytes,7,opt,name=awaited_scan,json=awaitedScan,proto3" json:"awaited_scan,omitempty"`
 	// The digests that the store holds, of the segments to rebuild. Without any, the worker makes the segments ready before it responds.
 	StoredDigests [][]byte `protobuf:"bytes,8,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
+	// Damage in the source fails a pair instead of splitting it, because it may be in this worker's copy only.
+	FailsOnDamage bool `protobuf:"varint,9,opt,name=fails_on_damage,json=failsOnDamage,proto3" json:"fails_on_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *RemuxRequest) GetStoredDigests() [][]byte {
 		return x.StoredDigests
 	}
 	return nil
+}
+
+func (x *RemuxRequest) GetFailsOnDamage() bool {
+	if x != nil {
+		return x.FailsOnDamage
+	}
+	return false
 }
 
 // Scan mirrors encoder.ScanNeed.
@@ -393,7 +402,7 @@ var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\x82\x02\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xaa\x02\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
@@ -401,7 +410,8 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"\vmay_decline\x18\x06 \x01(\bR\n" +
 	"mayDecline\x12;\n" +
 	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScan\x12%\n" +
-	"\x0estored_digests\x18\b \x03(\fR\rstoredDigestsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
+	"\x0estored_digests\x18\b \x03(\fR\rstoredDigests\x12&\n" +
+	"\x0ffails_on_damage\x18\t \x01(\bR\rfailsOnDamageJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
 	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xe0\x03\n" +

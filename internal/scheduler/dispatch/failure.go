@@ -27,6 +27,8 @@ type failure struct {
 	hasJob bool
 	// workers holds the workers that have failed since the last final failure.
 	workers []*worker
+	// confirmingWorkers holds those of them whose error was permanent.
+	confirmingWorkers []*worker
 	// retryHolder is the worker that got the latest retry.
 	retryHolder *worker
 	// awaitsOtherWorker reserves the segment for a worker that is not among them.
@@ -78,7 +80,7 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	if !failed.isFinal {
 		return
 	}
-	failed.workers = nil
+	failed.workers, failed.confirmingWorkers = nil, nil
 	if problem.GetCode(err) == problem.IncompleteProbe {
 		err = problem.Errorf(problem.SourceUnavailable, "the other workers cannot read the source: %s", err.Error())
 		failed.err = err

@@ -32,6 +32,15 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	if !slices.Contains(failed.workers, held.holder) {
 		failed.workers = append(failed.workers, held.holder)
 	}
+	if problem.GetCode(failed.err).IsPermanent() {
+		if !slices.Contains(failed.confirmingWorkers, held.holder) {
+			failed.confirmingWorkers = append(failed.confirmingWorkers, held.holder)
+		}
+		// A transient error confirms nothing either, so its worker may be asked again.
+		if len(failed.confirmingWorkers) < t.tuning.ConfirmingWorkerCount {
+			failed.workers = slices.Clone(failed.confirmingWorkers)
+		}
+	}
 	isPermanent = isPermanent && problem.GetCode(failed.err) != problem.VersionGone // Several workers can have outdated copies.
 	if count := len(failed.workers); count >= t.tuning.MaxAttempts || isPermanent && count >= t.tuning.ConfirmingWorkerCount ||
 		t.pool.findTargetExcept(failed.workers...) == nil {

@@ -34,6 +34,18 @@ func TestAPermanentFailureNeedsASecondWorker(t *testing.T) {
 	require.Equal(t, []error{errDamaged}, h.failures)
 }
 
+func TestATransientFailureDoesNotConfirmAPermanentOne(t *testing.T) {
+	h, first := claimLastSegment(t)
+	h.reportSlots(2, claim.IdleSlack)
+	outage := claim.Outcome{Kind: claim.Failed, Err: problem.Errorf(problem.SourceUnavailable, "connection reset")}
+	second := requireClaims(t, "a:199", h.reportOutcome(first, outage))[0]
+	h.reportSlots(1, -time.Minute)
+	h.failClaim(second)
+	require.Empty(t, h.failures)
+	h.failClaim(requireClaims(t, "a:199", h.sendReport(1, claim.Report{RequestCount: 1}))[0])
+	require.Equal(t, []error{errDamaged}, h.failures)
+}
+
 func TestARetryDoesNotWaitLongForAnotherWorker(t *testing.T) {
 	h, first := claimLastSegment(t)
 	h.reportSlots(2, -time.Minute)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/workerpb"
@@ -66,7 +65,7 @@ func (e *Executor) Remux(
 		var copies []segment.Copy
 		if task.isRebuild {
 			copies, err = e.rebuildCopies(readContext, task, job, tracks, storedDigests)
-		} else if copies, err = e.buildCopies(readContext, job, tracks); err == nil {
+		} else if copies, err = e.buildCopies(readContext, job, tracks, request.GetFailsOnDamage()); err == nil {
 			releaseBlocks()
 			trace.EnterStage(stage.RemuxCommit)
 			err = e.commitCopies(ctx, task, key, copies, response)
@@ -85,13 +84,15 @@ func (e *Executor) Remux(
 
 // buildCopies returns the segment of job in each of tracks. It returns none for a pair
 // that must be split, because one of its segments would otherwise wait for the other, or fail with it.
-func (e *Executor) buildCopies(ctx context.Context, job encoder.Job, tracks []segment.Track) (copies []segment.Copy, _ error) {
+func (e *Executor) buildCopies(
+	ctx context.Context, job encoder.Job, tracks []segment.Track, failsOnDamage bool,
+) (copies []segment.Copy, _ error) {
 	byteCount := 0
 	for _, job.Track = range tracks {
 		data, err := e.config.Encoder.Remux(ctx, job)
 		byteCount += len(data)
 		isUncopyable := errors.Is(err, media.ErrNeedsEncode) || !errors.Is(err, segment.ErrSuperseded) &&
-			slices.Contains([]problem.Code{problem.SourceDamaged, problem.UnsupportedMedia}, problem.GetCode(err))
+			(problem.GetCode(err) == problem.UnsupportedMedia || problem.GetCode(err) == problem.SourceDamaged && !failsOnDamage)
 		if len(tracks) > 1 && (isUncopyable || byteCount > maxPairBytes) {
 			return nil, nil
 		} else if err != nil {

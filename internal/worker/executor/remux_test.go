@@ -94,3 +94,11 @@ func TestPairIsSplitOnlyIfItsPacketsCannotBeCopied(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedDamageSplitsNoPair(t *testing.T) {
+	damage := problem.Errorf(problem.SourceDamaged, "damage")
+	executor := New(Config{Encoder: trackRemuxer{failingTrack: pairedAudio, failure: damage}})
+	t.Cleanup(executor.Close)
+	_, err := executor.buildCopies(t.Context(), encoder.Job{}, []segment.Track{segment.TrackOriginal, pairedAudio}, true)
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+}

@@ -3,6 +3,7 @@ package workerclient
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -26,8 +27,8 @@ const (
 	maxFailureCount = 3
 	// maxDeclineCount is the number of workers that may pass a request on.
 	maxDeclineCount = 2
-	// maxFailedSegments bounds Pool.failedWorkers.
-	maxFailedSegments = 10_000
+	// maxFailedSegments and failureLifetime bound Pool.failedWorkers.
+	maxFailedSegments, failureLifetime = 10_000, 10 * time.Second
 	// expectedRemuxTime is the duration for hedge.Run. It covers the authentication of a chunk, which a hedge cannot shorten.
 	expectedRemuxTime = 240 * time.Millisecond
 	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
@@ -51,10 +52,11 @@ type remuxCall struct {
 	// transferCount is the number of responses that are arriving.
 	transferCount atomic.Int32
 
-	mutex sync.Mutex
-	// asked and failed include the workers that failed in earlier calls.
-	asked, failed []*worker
-	// failures holds those of this call.
+	// failedEarlier holds the workers that failed in earlier calls. They are asked last.
+	failedEarlier []*worker
+
+	mutex        sync.Mutex
+	asked        []*worker
 	failures     map[*worker]*schedulerpb.Failure
 	declineCount int
 	lastFailure  error
@@ -76,7 +78,7 @@ func (p *Pool) sendHedged(
 ) (*workerpb.RemuxResponse, error) {
 	call := &remuxCall{pool: p, request: request, key: key, routingHash: routingHash, failures: map[*worker]*schedulerpb.Failure{}}
 	if failed, _ := p.failedWorkers.GetIfPresent(key); p.selectWorker(routingHash, failed) != nil {
-		call.asked, call.failed = slices.Clone(failed), failed
+		call.failedEarlier = failed
 	}
 	response, err := call.runHedged(ctx)
 	p.recordDeclines(call.declineCount)
@@ -96,6 +98,8 @@ func (p *Pool) sendHedged(
 		return response, nil
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
+	case len(call.failures) == 1 && len(call.unanswered) > 0 && problem.GetCode(call.lastFailure).IsPermanent():
+		return nil, problem.Errorf(problem.Busy, "no second worker has answered to confirm a failure: %s", call.lastFailure.Error())
 	default:
 		return nil, p.reportDamage(ctx, request, call.lastFailure)
 	}
@@ -216,19 +220,27 @@ func (c *remuxCall) takeNextWorker() (next *worker) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.failures) < maxFailureCount {
-		if next = c.pool.selectWorker(c.routingHash, c.asked); next == nil {
+		if next = c.selectPreferredWorker(); next == nil {
 			next, c.declined = c.declined, nil
+		}
+		if next == nil {
+			next = c.pool.selectWorker(c.routingHash, c.asked)
 		}
 		c.asked = append(c.asked, next)
 	}
 	return next
 }
 
+// selectPreferredWorker returns a worker outside asked and failedEarlier, or nil. The caller holds mutex.
+func (c *remuxCall) selectPreferredWorker() *worker {
+	return c.pool.selectWorker(c.routingHash, slices.Concat(c.asked, c.failedEarlier))
+}
+
 // isUnhedged reports whether only one request is in progress, although another worker is reachable.
 func (c *remuxCall) isUnhedged() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.asked) == len(c.failed)+c.declineCount+1 && c.pool.selectWorker(c.routingHash, c.asked) != nil
+	return len(c.asked) == len(c.failures)+c.declineCount+1 && c.selectPreferredWorker() != nil
 }
 
 // buildRequest lets a worker decline unless an earlier one was slow or has failed.
@@ -236,7 +248,7 @@ func (c *remuxCall) buildRequest() *workerpb.RemuxRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	request := proto.CloneOf(c.request)
-	request.MayDecline = c.declineCount < maxDeclineCount && len(c.asked) == c.declineCount+1 &&
+	request.MayDecline = c.declineCount < maxDeclineCount && len(c.asked) == c.declineCount+1 && len(c.failedEarlier) == 0 &&
 		c.pool.hasFewDeclines() && c.pool.selectWorker(c.routingHash, c.asked) != nil
 	return request
 }
@@ -250,8 +262,8 @@ func (c *remuxCall) recordDecline(member *worker) {
 func (c *remuxCall) recordFailure(member *worker, failure *schedulerpb.Failure) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.failed, c.failures[member] = append(slices.Clip(c.failed), member), failure
-	c.pool.failedWorkers.Set(c.key, c.failed)
+	c.failures[member] = failure
+	c.pool.failedWorkers.Set(c.key, slices.AppendSeq(slices.Clip(c.failedEarlier), maps.Keys(c.failures)))
 	// A transient failure takes precedence, because a retry on that worker may succeed.
 	if c.lastFailure == nil || problem.GetCode(c.lastFailure).IsPermanent() {
 		c.lastFailure = problem.Errorf(problem.Code(failure.GetCode()), "%s", failure.GetMessage())

@@ -58,7 +58,7 @@ type Pool struct {
 	minRoundTrip atomic.Int64
 	// silentCheckCount is the number of calls of CheckContact since the last response of any worker.
 	silentCheckCount atomic.Int64
-	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others, while there are any.
+	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others first.
 	failedWorkers *otter.Cache[segment.Key, []*worker]
 
 	mutex   sync.RWMutex
@@ -91,8 +91,10 @@ func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *P
 	return &Pool{
 		transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{},
 		gatewayIndex: rand.IntN(assumedGatewayCount), gatewayCount: assumedGatewayCount,
-		dialWarnings:  rate.Sometimes{Interval: time.Minute},
-		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{MaximumSize: maxFailedSegments}),
+		dialWarnings: rate.Sometimes{Interval: time.Minute},
+		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{
+			MaximumSize: maxFailedSegments, ExpiryCalculator: otter.ExpiryWriting[segment.Key, []*worker](failureLifetime),
+		}),
 	}
 }
 

@@ -27,6 +27,9 @@ import (
 // scanning has a pending scan, for which a wait takes a second.
 const noAnswer, declined, scanning problem.Code = "", "declined", "scanning"
 
+// disconnected closes the connection without a response. damagedPair is damage for which a pair may be split.
+const disconnected, damagedPair problem.Code = "disconnected", "damaged pair"
+
 // stalledTitleID is the title whose calls last until they are cancelled.
 const stalledTitleID = "stalled"
 
@@ -51,6 +54,13 @@ func (w *failingWorkers) Remux(ctx context.Context, request *workerpb.RemuxReque
 		switch w.codes[index] {
 		case noAnswer:
 			<-ctx.Done()
+		case disconnected:
+			return nil, net.ErrClosed
+		case damagedPair:
+			if !request.GetFailsOnDamage() {
+				return &workerpb.RemuxResponse{IsCommitted: true}, nil
+			}
+			return &workerpb.RemuxResponse{Failure: &schedulerpb.Failure{Code: string(problem.SourceDamaged)}}, nil
 		case scanning:
 			if request.GetAwaitedScan() != nil {
 				time.Sleep(time.Second)
@@ -146,6 +156,35 @@ func TestRetryAvoidsTheWorkersThatFailed(t *testing.T) {
 	}
 	_, err := pool.Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
 	require.NoError(t, err)
+}
+
+func TestWorkersThatFailedEarlierAreAskedLast(t *testing.T) {
+	for _, code := range []problem.Code{problem.SourceDamaged, noAnswer} {
+		outage := slices.Repeat([]problem.Code{problem.SourceUnavailable}, maxFailureCount)
+		pool := startPool(t, maxFailureCount+1, append(outage, code)...)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
+		require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+		_, err = pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
+		require.NoError(t, err)
+	}
+}
+
+func TestAWorkerThatDoesNotAnswerConfirmsNoFailure(t *testing.T) {
+	_, err := startPool(t, 2, problem.SourceDamaged, disconnected).Remux(t.Context(), &workerpb.RemuxRequest{}, 0)
+	require.Equal(t, problem.Busy, problem.GetCode(err))
+}
+
+func TestOnlyConfirmedDamageSplitsAPair(t *testing.T) {
+	audio := segment.NewTrack(segment.KindAudio, 0).ToCopied()
+	manifest := segment.Manifest{Original: segment.Original{PairedAudio: audio}}
+	request := &workerpb.RemuxRequest{Track: uint32(manifest.FindStoredTrack(audio))}
+	_, err := startPool(t, 2, damagedPair, problem.SourceUnavailable).Remux(t.Context(), request, 0)
+	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+	split, err := startPool(t, 2, damagedPair, damagedPair, damagedPair).Remux(t.Context(), request, 0)
+	require.NoError(t, err)
+	require.True(t, split.IsCommitted)
 }
 
 func TestFailureOfEveryWorkerKeepsItsCode(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/media"
@@ -53,6 +55,8 @@ func WithOverdueHook(ctx context.Context, delay time.Duration, call func()) cont
 func (p *Pool) Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (result Result, err error) {
 	key := request.GetTitle().Decode().Key(segment.Track(request.GetTrack()), request.GetIndex())
 	routingHash := uint64(key.Title.Version) + uint64(position/routingPeriod)
+	request = proto.CloneOf(request)
+	request.FailsOnDamage = key.Track.IsPair() && len(request.GetStoredDigests()) == 0
 	for err == nil {
 		var response *workerpb.RemuxResponse
 		if response, err = p.sendHedged(ctx, request, key, routingHash); response.GetNeedsEncode() {
@@ -62,6 +66,9 @@ func (p *Pool) Remux(ctx context.Context, request *workerpb.RemuxRequest, positi
 			result.TransferTime = stage.DecodeTimes(response.GetStagesUs())[stage.RemuxTransfer]
 			result.Segments, err = p.openResponse(key, response)
 			return result, err
+		}
+		if request.GetFailsOnDamage() && problem.GetCode(err) == problem.SourceDamaged {
+			request.FailsOnDamage, err = false, nil // The damage is confirmed, so a worker may split the pair.
 		} else if err == nil {
 			err = wait.Sleep(ctx, workerPollInterval)
 		}
