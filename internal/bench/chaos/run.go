@@ -231,8 +231,12 @@ func (r *run) runFault(ctx context.Context, planned fault, leaderOrdinal int) er
 
 // auditStore fetches every ready segment with no workers, empty gateway caches and a minority of the store nodes dead.
 func (r *run) auditStore(ctx context.Context, random *rand.Rand) error {
-	if err := r.requireRecovery(ctx, r.hasDamage); err != nil {
-		return err
+	// A repair that never ends can mean lost segments, which only the audit names.
+	if err := r.waitForRecovery(ctx, r.hasDamage); err != nil && ctx.Err() == nil {
+		r.history.WriteFailure(checker.Recovery, fmt.Errorf("%w: %w", errNotRecovered, err))
+		if err := r.requireRecovery(ctx, false); err != nil {
+			return err
+		}
 	}
 	if err := r.auditColdTier(ctx); err != nil {
 		return err
