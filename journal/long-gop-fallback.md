@@ -43,3 +43,8 @@ Seconds for the cold 720p segment of the default playlist at three positions, wi
 ## What stands in the way
 H.264 up to 8 Mbit/s keeps its aligned renditions, as at c36299b: most viewers play that original, and omitting it would cost a core for each. A viewer on a slow link still waits
 for a whole GOP there. Only a player that steps up at the original's keyframes could use the grid safely.
+
+## Undone
+Only abf16724 has this rule. A tester (a model) showed that it breaks the documented default playlist of 15d1f199. With x265's default of 250 frames between keyframes,
+stored titles lost their original at the upgrade, even with every segment ready. Each stock player that could have played it then needed a core instead of a remux, and got at most 1080p.
+That is worse than slow seeks for the players that lack the codec, which stay an open bug.

@@ -11,10 +11,6 @@ import (
 // startBitsPerSecond is the highest peak bit rate of an original with which a viewer starts who has stated no limit.
 const startBitsPerSecond = 8_000_000
 
-// maxFallbackDuration is the longest aligned segment that a player is given if it may never play the original.
-// Its encodes cost about as much as one segment at the end of a 10 s GOP: see journal/long-gop-fallback.md.
-const maxFallbackDuration = segment.Duration * 9 / 4
-
 // Bounds selects and orders the variants of a playlist for one viewer. A zero field has no effect.
 type Bounds struct {
 	// Min and Max are heights, in pixels of a 16:9 picture.
@@ -39,13 +35,6 @@ func (b Bounds) allowsOriginal(original *segment.TrackInfo) bool {
 		original.ComputeDeclaredPeak() <= cmp.Or(b.MaxBitsPerSecond, maxBitsPerSecond)
 }
 
-// risksSlowSeeks reports whether original has aligned renditions with long segments, which the player may never leave
-// because of the codec or the bit rate. A cold seek in those waits for the encodes of a whole GOP.
-func (b Bounds) risksSlowSeeks(manifest *segment.Manifest, original *segment.TrackInfo) bool {
-	return manifest.Original.HasAlignedRenditions && manifest.GetTimeline(original).FindLongestDuration() > maxFallbackDuration &&
-		(original.NeedsFallback() || b.MaxBitsPerSecond == 0 && original.ComputeDeclaredPeak() > startBitsPerSecond)
-}
-
 // computeHeight returns the height of the smallest 16:9 box that holds a variant, in either orientation.
 func computeHeight(variant *segment.TrackInfo) int {
 	if !variant.Track.IsCopied() {
@@ -60,8 +49,7 @@ func listBoundedVariants(manifest *segment.Manifest, selection Selection, bounds
 	maxHeight := cmp.Or(bounds.Max, math.MaxInt)
 	original := manifest.FindTrack(segment.TrackOriginal)
 	if original != nil && selection != SelectOriginal &&
-		(!bounds.allowsOriginal(original) || manifest.Original.HasOverlaps && bounds.CannotAdapt ||
-			selection == SelectDefault && bounds.risksSlowSeeks(manifest, original)) {
+		(!bounds.allowsOriginal(original) || manifest.Original.HasOverlaps && bounds.CannotAdapt) {
 		selection = SelectEncoded
 	}
 	variants := listVariants(manifest, selection)
