@@ -94,7 +94,7 @@ func (s *s3Store) selectRegion(endpoint s3Endpoint, region string) (err error) {
 // followRegion moves to the bucket's region, if that explains why a request of used failed for object.
 func (s *s3Store) followRegion(ctx context.Context, used *s3Clients, object Object, failure error) (hasMoved bool) {
 	response := minio.ToErrorResponse(failure)
-	if response.StatusCode == http.StatusBadRequest && response.Region == "" {
+	if response.StatusCode == http.StatusBadRequest && response.Region == "" && !isThrottling(failure) {
 		// The response to a HEAD request has no body that could name the region.
 		var options minio.GetObjectOptions
 		options.Set("Range", "bytes=0-0")

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -80,8 +81,8 @@ func retryRequest[Result any](
 func (s *s3Store) applyBudget(ctx context.Context, object Object, failure error) error {
 	err := s.convertError(object, failure)
 	switch status := minio.ToErrorResponse(failure).StatusCode; {
-	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests:
-		if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+	case status >= http.StatusInternalServerError, isThrottling(failure):
+		if isThrottling(failure) {
 			err = problem.Errorf(problem.SourceUnavailable, "%w: %w", source.ErrThrottled, err)
 		}
 		if s.budget.addTokens(-1) < 1 {
@@ -92,6 +93,13 @@ func (s *s3Store) applyBudget(ctx context.Context, object Object, failure error)
 		s.budget.addTokens(tokensPerSuccess)
 	}
 	return err
+}
+
+// isThrottling reports whether the server asks for fewer requests. Some servers state that with status 400 and a code.
+func isThrottling(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests ||
+		slices.Contains([]string{"SlowDown", "Throttling", "ThrottlingException", "RequestThrottled"}, response.Code)
 }
 
 // isImpossibleName reports whether minio-go or the server has refused a name that no object can have.
@@ -126,7 +134,7 @@ func (s *s3Store) convertError(object Object, err error) error {
 		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable,
 			"read %q from S3: %s: %w", object.Name, response.Code, fs.ErrPermission))
 	case status == 0, status >= http.StatusInternalServerError,
-		status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
+		isThrottling(err), status == http.StatusRequestTimeout:
 		return problem.Errorf(problem.SourceUnavailable, "read %q from S3: %w", object.Name, err)
 	default:
 		return backoff.Permanent(problem.Errorf(problem.SourceUnavailable, "read %q from S3: %s: %w", object.Name, response.Code, err))

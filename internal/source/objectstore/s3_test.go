@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/s3test"
 	"github.com/dimora/playhead/internal/source/sequential"
 )
@@ -173,6 +174,24 @@ func TestNameThatS3CannotHoldIsMissing(t *testing.T) {
 	}
 	_, err := store.Stat(t.Context(), "film")
 	require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+}
+
+func TestThrottlingWithStatus400IsRetried(t *testing.T) {
+	var requestCount, refusedCount atomic.Int64
+	startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= refusedCount.Load() {
+			writeS3Error(writer, http.StatusBadRequest, "ThrottlingException")
+		} else {
+			serveObject(writer, request)
+		}
+	})
+	store := openMockStore(t)
+	refusedCount.Store(2)
+	_, _, err := store.ReadHead(t.Context(), "film", 1)
+	require.NoError(t, err)
+	refusedCount.Store(1000)
+	_, err = store.Stat(t.Context(), "film")
+	require.ErrorIs(t, err, source.ErrThrottled)
 }
 
 func TestUploadsBetweenPagesRepeatAndOmitNoName(t *testing.T) {
