@@ -18,17 +18,31 @@ import (
 	"github.com/dimora/playhead/internal/bench/workload"
 )
 
+func addFailoverFlag(flags *pflag.FlagSet, failover *load.Failover) {
+	flags.Var(failover, "failover", "how viewers leave a gateway: for the next one after a timeout, or as the Go client does")
+}
+
 func addReplayFlags(flags *pflag.FlagSet, config *load.Config) {
 	flags.Var(&config.Subset, "shard", "play only this part of the viewers")
 	flags.DurationVar(&config.DemandTimeout, "demand-timeout", 0,
 		"time without an answer to its demand after which a viewer leaves a gateway "+
-			"(default: 600ms if another gateway is ready; otherwise, or after a slow answer, 2s)")
+			"(default: 600ms, or 2s with one gateway or after a slow answer)")
+	addFailoverFlag(flags, &config.Failover)
 	flags.BoolVar(&config.PrefersOriginals, "originals", false, "play the original of each title that has one")
 	flags.StringSliceVar(&config.SourceServerURLs, "source-servers", nil, "URLs of all serve-objects servers, for the read ratio")
 	flags.BoolVar(&config.UsesWarmRanges, "warm-ranges", false,
 		"implies --warm; viewers who start in a popular stretch request only the first 4 KiB of each segment")
 	flags.UintVar(&config.HashInterval, "hash-one-in", 1,
 		"hash and parse one in so many segments, and discard the bytes of the others")
+}
+
+func validateDemandTimeout(flags *pflag.FlagSet, config load.Config) error {
+	if config.DemandTimeout <= 0 && flags.Changed("demand-timeout") {
+		return fmt.Errorf("--demand-timeout is %s, expected more than 0", config.DemandTimeout)
+	} else if config.DemandTimeout > 0 && config.Failover != load.FailoverTimeout {
+		return fmt.Errorf("--demand-timeout does not apply to --failover %s", &config.Failover)
+	}
+	return nil
 }
 
 func newLoadCommand() *cobra.Command {
@@ -51,11 +65,9 @@ func newLoadCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("hash-one-in", "history")
 	command.MarkFlagsMutuallyExclusive("download", "measurements")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath)); err != nil {
+		if err := errors.Join(checkWritable(*reportPath), checkWritable(*measurementsPath),
+			validateDemandTimeout(flags, config)); err != nil {
 			return err
-		}
-		if config.DemandTimeout <= 0 && flags.Changed("demand-timeout") {
-			return fmt.Errorf("--demand-timeout is %s, expected more than 0", config.DemandTimeout)
 		}
 		if config.Gateways, err = gateways.openGateways(); err != nil {
 			return err

@@ -17,7 +17,7 @@ const (
 )
 
 // Balancer models a load balancer with passive health checks. A gateway is down from a statement of demand that times out
-// until its next answer. With a nil Balancer, sessions take the gateways in turn.
+// or that a client.Client has sent elsewhere, until its next answer. With a nil Balancer, sessions take the gateways in turn.
 type Balancer struct {
 	prefersFirst bool
 	// retryTimes holds a Unix time in nanoseconds for each gateway that is down, and 0 for the others.
@@ -41,26 +41,24 @@ func (b *Balancer) chooseFirst(index int) int {
 	if retryTime == 0 || retryTime < now.UnixNano() && b.retryTimes[index].CompareAndSwap(retryTime, nextRetryTime) {
 		return index
 	}
-	return b.chooseNext(index)
-}
-
-// chooseNext returns a random gateway other than failedIndex, and prefers those that are up.
-func (b *Balancer) chooseNext(failedIndex int) int {
-	if b == nil {
-		return failedIndex + 1
-	}
-	for _, index := range rand.Perm(len(b.retryTimes)) {
-		if index != failedIndex && b.retryTimes[index].Load() == 0 {
-			return index
+	for _, other := range rand.Perm(len(b.retryTimes)) {
+		if b.retryTimes[other].Load() == 0 {
+			return other
 		}
 	}
-	return (failedIndex + 1) % len(b.retryTimes)
+	return index
 }
 
 func (b *Balancer) recordExchange(index int, exchange *Exchange) {
 	if b != nil && exchange.Err == nil {
 		b.retryTimes[index].Store(0)
-	} else if b != nil && exchange.Method == http.MethodPut && errors.Is(exchange.Err, context.DeadlineExceeded) {
+	} else if exchange.Method == http.MethodPut && errors.Is(exchange.Err, context.DeadlineExceeded) {
+		b.markDown(index)
+	}
+}
+
+func (b *Balancer) markDown(index int) {
+	if b != nil {
 		b.retryTimes[index].Store(time.Now().Add(downInterval).UnixNano())
 	}
 }

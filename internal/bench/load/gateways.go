@@ -116,10 +116,9 @@ func isBusy(err error) bool {
 // neither an isolated response nor a busy must window.
 func (e *Exchange) needsFailover() bool {
 	if e.Err == nil {
-		isRefused := func(window client.WindowStatus) bool {
+		return e.DemandResult != nil && slices.ContainsFunc(e.DemandResult.Windows, func(window client.WindowStatus) bool {
 			return window.Tier == client.TierMust && window.Status == client.StatusBusy
-		}
-		return e.DemandResult != nil && (e.DemandResult.PrefersOtherGateway || slices.ContainsFunc(e.DemandResult.Windows, isRefused))
+		})
 	}
 	response, _ := errors.AsType[*client.Problem](e.Err)
 	return !isBusy(e.Err) || response.IsIsolated

@@ -47,10 +47,11 @@ type Config struct {
 	// whole, and compare their ETag, length and first 4 KiB. It is off because that can miss a rare wrong byte.
 	// Turn it on if the generator lags. See journal/originals-benchmark.md.
 	HashInterval uint
-	// DemandTimeout is the time without an answer to its demand after which a viewer
-	// leaves a gateway. Zero is 0.6 s if another gateway is ready, and otherwise, or after a slow answer, 2 s.
+	Failover     Failover
+	// DemandTimeout is the time without an answer to its demand after which a viewer with FailoverTimeout
+	// leaves a gateway. Zero is 0.6 s, or 2 s with one gateway or after a slow answer.
 	DemandTimeout time.Duration
-	// Balancer, if set, chooses the gateway of each new session, and the one after a failover.
+	// Balancer, if set, chooses the gateway of each new session.
 	Balancer *Balancer
 	// AuditLimit, if positive, makes an audit fetch only a random sample of that size.
 	AuditLimit int
@@ -131,6 +132,7 @@ func Run(ctx context.Context, config Config) (*report.Measurements, error) {
 	})
 	r.downloadClient = config.Gateways.newClientFrom(config.Download.Address)
 	defer r.downloadClient.HTTPClient.CloseIdleConnections()
+	r.recorder.Failover = r.Failover.String()
 	r.recorder.Cluster.ReadyAtStart.AddAll(config.ReadyAtStart)
 	if err := r.resolveTitles(ctx); err != nil {
 		return nil, err
@@ -234,6 +236,6 @@ func (r *replay) startRequest(send func()) {
 	r.requests.Go(func() {
 		lag := time.Since(r.start) - dueAt
 		send()
-		r.results <- func() { r.recorder.GeneratorLag.Add(lag) }
+		r.results <- func() { r.recorder.RecordLag(dueAt, lag) }
 	})
 }

@@ -117,48 +117,37 @@ func (r *replay) sendUntilSuccess(
 func (r *replay) sendWithFailover(
 	ctx context.Context, session *session, exchange *Exchange, send func(context.Context, *client.Client) error,
 ) {
+	if r.Failover == FailoverClient {
+		r.sendWithClient(ctx, session, exchange, send)
+		return
+	}
 	for range r.Gateways.clients {
 		route := session.getRoute()
 		gateway := r.Gateways.getClient(route.gatewayIndex)
-		attemptCtx, cancel := r.startAttempt(ctx, session, route, exchange)
-		if session.getWaitEnd() != nil {
-			attemptCtx = context.WithValue(attemptCtx, waitingKey{}, true)
-		}
+		attemptCtx, cancel := context.WithTimeout(ctx, r.chooseTimeout(session, exchange))
 		stopWatchingRoute := context.AfterFunc(route.ctx, cancel)
-		exchange.GatewayURL, exchange.SessionID, exchange.Start = gateway.BaseURL, session.id, time.Now()
-		exchange.Err = send(attemptCtx, gateway)
-		exchange.End = time.Now()
+		session.sendAttempt(attemptCtx, gateway, exchange, send)
 		stopWatchingRoute()
 		cancel()
-		silence, isSilent := errors.AsType[silentGatewayError](context.Cause(attemptCtx))
-		if isSilent && exchange.Err != nil {
-			exchange.Err = silence
-		}
 		r.recordExchange(exchange)
-		r.Balancer.recordExchange(route.gatewayIndex, exchange)
+		r.Balancer.recordExchange(route.gatewayIndex%len(r.Gateways.clients), exchange)
 		if ctx.Err() != nil || !exchange.needsFailover() || len(r.Gateways.clients) == 1 {
 			return
 		}
-		if isSilent {
-			session.failOver(route, silence.responsiveIndex)
-		} else {
-			session.failOver(route, r.Balancer.chooseNext(route.gatewayIndex))
-		}
+		session.failOver(route, route.gatewayIndex+1)
 	}
 }
 
-// startAttempt returns the context of one request on route.
-func (r *replay) startAttempt(ctx context.Context, session *session, route *route, exchange *Exchange) (context.Context, func()) {
-	timeout := r.chooseTimeout(session, exchange)
-	if timeout != failoverTimeout || r.DemandTimeout > 0 {
-		return context.WithTimeout(ctx, timeout)
+// sendAttempt calls send, and describes the outcome in exchange.
+func (s *session) sendAttempt(
+	ctx context.Context, gateway *client.Client, exchange *Exchange, send func(context.Context, *client.Client) error,
+) {
+	if s.getWaitEnd() != nil {
+		ctx = context.WithValue(ctx, waitingKey{}, true)
 	}
-	ctx, cancel := context.WithTimeout(ctx, slowDemandTimeout)
-	ctx, stop := r.Gateways.watchForSilence(ctx, route.gatewayIndex)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
+	exchange.GatewayURL, exchange.SessionID, exchange.Start = gateway.BaseURL, s.id, time.Now()
+	exchange.Err = send(ctx, gateway)
+	exchange.End = time.Now()
 }
 
 func (r *replay) chooseTimeout(session *session, exchange *Exchange) time.Duration {

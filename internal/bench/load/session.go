@@ -19,6 +19,8 @@ type session struct {
 	id               string
 	number           int
 	requestsPrefixes bool
+	// client is set for FailoverClient. route then only records the gateway that has answered.
+	client *client.Client
 	// ctx ends when the session is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -70,6 +72,9 @@ func (r *replay) getSession(owner *viewer.Viewer) *session {
 			number: owner.SessionNumber, fetchCancels: map[*viewer.Fetch]context.CancelFunc{},
 			route: newRoute(r.Balancer.chooseFirst(owner.Index/max(r.Subset.Count, 1) + r.Subset.Index)),
 		}
+		if created := r.sessions[owner.Index]; r.Failover == FailoverClient {
+			created.client = r.Gateways.newFailoverClient(created.route.gatewayIndex)
+		}
 		if !r.Player.IsStock {
 			// The first statement starts the encodes. A refusal of it costs a quarter of that of all first requests.
 			r.sessions[owner.Index].waitEnd = make(chan struct{})
@@ -85,11 +90,12 @@ func (s *session) getRoute() *route {
 }
 
 // failOver moves the session to the gateway with nextIndex, unless another request has already left failed.
-func (s *session) failOver(failed *route, nextIndex int) {
+func (s *session) failOver(failed *route, nextIndex int) (hasMoved bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.route == failed {
+	if hasMoved = s.route == failed; hasMoved {
 		s.route = newRoute(nextIndex)
 		failed.cancel()
 	}
+	return hasMoved
 }

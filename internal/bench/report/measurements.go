@@ -87,6 +87,8 @@ type Measurements struct {
 	DownloadedCount int
 	// GeneratorLag is the time from when a request was due until it was sent.
 	GeneratorLag histogram.Histogram
+	// Failover names the rule by which the viewers left a gateway. It is empty for a simulation.
+	Failover string
 }
 
 func computeFingerprint(replayed *trace.Trace) uint64 {
@@ -167,6 +169,9 @@ func Merge(replayed *trace.Trace, parts []*Measurements) (*Measurements, error) 
 			return nil, err
 		case max(part.Subset.Count, 1) != len(parts):
 			return nil, fmt.Errorf("got %d files with subset %s, expected one file for each subset", len(parts), part.Subset)
+		case part.Failover != parts[0].Failover:
+			return nil, fmt.Errorf("subset %s has --failover %q, and subset %s has %q",
+				part.Subset, part.Failover, parts[0].Subset, parts[0].Failover)
 		case isMerged[part.Subset.Index]:
 			return nil, fmt.Errorf("subset %s appears twice", part.Subset)
 		}
@@ -217,6 +222,7 @@ func (m *Measurements) addSubset(replayed *trace.Trace, part *Measurements) {
 	m.DownloadedCount += part.DownloadedCount
 	m.BusyWindowCount += part.BusyWindowCount
 	m.GeneratorLag.Merge(part.GeneratorLag)
+	m.Failover = part.Failover
 }
 
 // Write writes the measurements in compressed binary form.

@@ -20,6 +20,10 @@ type Counters struct {
 	Startup, Seek histogram.Histogram
 	// TitleWait is the part of each play's first wait that the look-up and the probe took.
 	TitleWait histogram.Histogram
+	// LateNewcomerCount counts the late waits of viewers who had not played yet.
+	LateNewcomerCount int64
+	// GeneratorLag is Measurements.GeneratorLag for the requests that were due in the period. Only Measurements.Intervals has it.
+	GeneratorLag histogram.Histogram
 	// LastLateAt is the trace time at which the last late wait ended.
 	LastLateAt          time.Duration
 	PlayTime, StallTime time.Duration
@@ -48,6 +52,9 @@ func (c *Counters) addWait(wait viewer.Wait) {
 	if wait.Duration > demand.MustDeadline {
 		c.LateCount++
 		c.LastLateAt = wait.EnteredAt + wait.Duration
+		if !wait.HasPlayed {
+			c.LateNewcomerCount++
+		}
 	}
 	if wait.Cause == viewer.CausePlay && wait.IsSeek {
 		c.TitleWait.Add(wait.Latencies.Title)
@@ -77,7 +84,9 @@ func (c *Counters) Merge(other Counters) {
 	c.Startup.Merge(other.Startup)
 	c.Seek.Merge(other.Seek)
 	c.TitleWait.Merge(other.TitleWait)
+	c.GeneratorLag.Merge(other.GeneratorLag)
 	c.LateCount += other.LateCount
+	c.LateNewcomerCount += other.LateNewcomerCount
 	c.AbandonedCount += other.AbandonedCount
 	c.PlayTime += other.PlayTime
 	c.LastLateAt = max(c.LastLateAt, other.LastLateAt)
@@ -121,6 +130,12 @@ func (r *Recorder) RecordWait(wait viewer.Wait) {
 	if isLate || isScored && !wait.IsAbandoned {
 		r.addSlowWait(wait)
 	}
+}
+
+// RecordLag records that a request was sent lag after the trace time dueAt.
+func (r *Recorder) RecordLag(dueAt, lag time.Duration) {
+	r.GeneratorLag.Add(lag)
+	r.Intervals[dueAt/IntervalLength].GeneratorLag.Add(lag)
 }
 
 // RecordPlay implements viewer.Recorder.

@@ -50,6 +50,7 @@ type Report struct {
 	BusyWindowCount int64               `json:"busy_window_count"`
 	DownloadedCount int                 `json:"downloaded_count,omitempty"`
 	GeneratorLag    client.Distribution `json:"generator_lag_s,omitzero"`
+	Failover        string              `json:"failover,omitempty"`
 
 	SlowestWaits []SlowWait `json:"slowest_waits"`
 	Intervals    []Interval `json:"intervals"`
@@ -116,8 +117,8 @@ func Build(replayed *trace.Trace, measured *Measurements) *Report {
 		WorkerSlots: measured.Cluster.WorkerSlots, ViolationCount: measured.ViolationCount, Violations: measured.Violations,
 		ErrorCounts: measured.ErrorCounts, BusyWindowCount: measured.BusyWindowCount, GeneratorLag: measured.GeneratorLag.Summarize(),
 		UnscoredLateCount: -measured.Scored.LateCount, FetchedSourceBytes: measured.sumFetchedSourceBytes(replayed),
-		TitleWait: measured.Scored.TitleWait.Summarize(),
-		Startup:   measured.Scored.Startup.Summarize(), Seek: measured.Scored.Seek.Summarize(),
+		TitleWait: measured.Scored.TitleWait.Summarize(), Failover: measured.Failover,
+		Startup: measured.Scored.Startup.Summarize(), Seek: measured.Scored.Seek.Summarize(),
 	}
 	if report.FetchedSourceBytes > 0 {
 		report.ReadRatio = float64(measured.Cluster.SourceReadBytes) / report.FetchedSourceBytes
