@@ -8,6 +8,7 @@ import (
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/histogram"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // SchedulerStatus is the document that InspectionService.GetStatus returns.
@@ -66,7 +67,9 @@ type GatewayReport struct {
 // DamageReport is the document of InspectionService.ReportDamage: the workers have failed to copy a segment of a damaged title.
 type DamageReport struct {
 	TitleID string `json:"title_id"`
-	Detail  string `json:"detail"`
+	// Without Detail, the report ends the listing of the title, unless its damage is that of Version, which can be zero.
+	Detail  string          `json:"detail"`
+	Version segment.Version `json:"version,omitzero"`
 }
 
 // Peer is a gateway that shares its cache.

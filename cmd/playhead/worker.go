@@ -152,7 +152,7 @@ func (o *workerOptions) runWorker(ctx context.Context, self *node.Node) error {
 	}
 	tasks := executor.New(config)
 	defer tasks.Close()
-	urgency.Executor = tasks
+	urgency.Executor = &worker.OutageMonitor{Executor: tasks, Catalog: catalog}
 	return o.runAfterKeyCheck(ctx, self, store, catalog, func(ctx context.Context) error {
 		listener, err := self.ListenForPeers(ctx, o.listen, o.schedulers)
 		if err != nil {

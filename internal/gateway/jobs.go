@@ -3,13 +3,16 @@ package gateway
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
+	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/jobs"
 	"github.com/dimora/playhead/internal/gateway/prepare"
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
@@ -37,7 +40,7 @@ func (s jobSource) ListDirectory(ctx context.Context, directory, after string) (
 func addJobs(ctx context.Context, api *httpapi.Config, store *storeclient.Client, profile string, failures *prepare.Failures) {
 	api.Preparer = prepare.New(ctx, prepare.Config{
 		Titles: api.Titles, View: api.View, StateDemand: api.Sessions.StateDemand, Failures: failures,
-		IsSourceReadable: api.Monitor.IsSourceReadable, Profile: profile,
+		IsSourceReadable: api.Monitor.IsSourceReadable, Profile: profile, ReportRepair: api.Schedulers.ReportRepair,
 	})
 	api.Jobs = jobs.NewManager(jobs.Config{
 		Store: store, Source: jobSource{api}, Logger: api.Logger, ProcessTitle: api.Preparer.ProcessTitle,
@@ -54,6 +57,8 @@ func addJobs(ctx context.Context, api *httpapi.Config, store *storeclient.Client
 				capacity.WaitReason = "the store refuses background work"
 			case !api.Monitor.IsSourceReadable():
 				capacity.WaitReason = "the source is unavailable"
+			case slices.ContainsFunc(status.Faults, func(fault client.Fault) bool { return source.DescribesOutage(fault.Detail) }):
+				capacity.WaitReason = "the workers cannot read the source"
 			}
 			return capacity
 		},

@@ -43,7 +43,13 @@ func (s *server) ReportDamage(_ context.Context, request *schedulerpb.Document) 
 	if err := json.Unmarshal(request.GetJson(), &report); err != nil {
 		return nil, err
 	}
-	s.update(func(now time.Duration) { s.dispatcher.RecordDamage(now, report.TitleID, errors.New(report.Detail)) })
+	s.update(func(now time.Duration) {
+		if report.Detail == "" {
+			s.dispatcher.RecordRepair(report.TitleID, report.Version)
+		} else {
+			s.dispatcher.RecordDamage(now, report.TitleID, report.Version, errors.New(report.Detail))
+		}
+	})
 	return &schedulerpb.Document{}, nil
 }
 

@@ -16,8 +16,6 @@ import (
 const (
 	sourceCheckInterval = 5 * time.Second
 	sourceCheckTimeout  = 5 * time.Second
-	// absentTitleName is looked up to test the source, which takes no listing.
-	absentTitleName = "playhead-health-check"
 	// errorRetention is the time for which an error response is a fault of the gateway.
 	errorRetention = 10 * time.Second
 
@@ -48,10 +46,10 @@ func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog, loadM
 	for hasReadManifests := false; ctx.Err() == nil; _ = wait.Sleep(ctx, sourceCheckInterval) {
 		timer := time.AfterFunc(sourceCheckTimeout, func() { m.setSourceError(fmt.Errorf("no answer within %s", sourceCheckTimeout)) })
 		checkContext, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
-		err := lookUpAbsentTitle(checkContext, catalog, absentTitleName+sealed.ManifestExtension)
+		err := source.CheckReachability(checkContext, catalog, sealed.ManifestExtension)
 		// That name covers --manifests too. An empty directory there is no fault before its first manifest.
 		if hasReadManifests = hasReadManifests || err == nil; !hasReadManifests && checkContext.Err() == nil {
-			err = lookUpAbsentTitle(checkContext, catalog, absentTitleName)
+			err = source.CheckReachability(checkContext, catalog, "")
 		}
 		timer.Stop()
 		// An empty --manifests is a fault if a gateway has recorded a mount there.
@@ -62,13 +60,6 @@ func (m *Monitor) WatchSource(ctx context.Context, catalog source.Catalog, loadM
 		cancel()
 		m.setSourceError(err)
 	}
-}
-
-func lookUpAbsentTitle(ctx context.Context, catalog source.Catalog, name string) error {
-	if _, err := catalog.GetRevision(ctx, name); problem.GetCode(err) != problem.TitleNotFound {
-		return err
-	}
-	return nil
 }
 
 func (m *Monitor) setSourceError(err error) {

@@ -48,6 +48,6 @@ func TestHealthCheckOfAnArchiveNamesItsEmptyManifests(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(config.Location, "film.mp4"), nil, 0o600))
 	catalog, err := archive.Open(config)
 	require.NoError(t, err)
-	require.NoError(t, lookUpAbsentTitle(t.Context(), catalog, absentTitleName))
-	require.ErrorContains(t, lookUpAbsentTitle(t.Context(), catalog, absentTitleName+sealed.ManifestExtension), "--manifests")
+	require.NoError(t, source.CheckReachability(t.Context(), catalog, ""))
+	require.ErrorContains(t, source.CheckReachability(t.Context(), catalog, sealed.ManifestExtension), "--manifests")
 }

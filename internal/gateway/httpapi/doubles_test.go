@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/problem"
@@ -144,6 +145,8 @@ type fakeSchedulers struct {
 	waitStart      time.Time
 	waitingID      demand.ID
 	reportErr      error
+	damagedTitles  []client.DamagedTitle
+	repairs        []schedulerpb.DamageReport
 }
 
 func (s *fakeSchedulers) SetDemand(id demand.ID, stated demand.Demand) {
@@ -184,7 +187,14 @@ func (s *fakeSchedulers) GetSessionWait(id demand.ID) (time.Duration, bool) {
 func (s *fakeSchedulers) GetBackpressure(uint64) demand.Backpressure { return s.backpressure }
 
 func (s *fakeSchedulers) GetStatus(context.Context) (client.Status, error) {
-	return client.Status{HotTitles: []client.HotTitle{{TitleSummary: client.TitleSummary{ID: filmID}}}}, s.reportErr
+	hotTitles := []client.HotTitle{{TitleSummary: client.TitleSummary{ID: filmID}}}
+	return client.Status{HotTitles: hotTitles, DamagedTitles: slices.Clone(s.damagedTitles)}, s.reportErr
+}
+
+func (s *fakeSchedulers) ReportRepair(_ context.Context, report schedulerpb.DamageReport) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.repairs = append(s.repairs, report)
 }
 
 func (s *fakeSchedulers) GetTimeline(context.Context, segment.TitleVersion) (map[segment.Track]client.TrackTimeline, error) {

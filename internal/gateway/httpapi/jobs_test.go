@@ -59,7 +59,7 @@ func (flatSource) ListDirectory(context.Context, string, string) (iter.Seq[strin
 func (h *harness) addJobs() {
 	h.Preparer = prepare.New(h.Context(), prepare.Config{
 		Titles: h.Titles, View: h.View, StateDemand: h.Sessions.StateDemand, Failures: &prepare.Failures{},
-		IsSourceReadable: h.Monitor.IsSourceReadable, Profile: profile,
+		IsSourceReadable: h.Monitor.IsSourceReadable, Profile: profile, ReportRepair: h.schedulers.ReportRepair,
 	})
 	h.Jobs = jobs.NewManager(jobs.Config{
 		Store: writeOnceStore{h.store}, Source: flatSource{}, Logger: h.Logger, ProcessTitle: h.Preparer.ProcessTitle,

@@ -44,7 +44,7 @@ func (s *server) getMultivariantPlaylist(c *call) error {
 		return problem.Errorf(codeTrackNotFound,
 			"title %q has no original: %s", c.titleID, findRefusal(manifest, segment.TrackOriginal))
 	}
-	mayNotPlay := (manifest.Original.IsRotated || manifest.Original.HasOverlaps) && isApplePlayer(c.request.UserAgent())
+	mayNotPlay := playlist.IsWithheldFromApple(manifest.Manifest) && isApplePlayer(c.request.UserAgent())
 	if selection != playlist.SelectOriginal && selection != playlist.SelectEncoded &&
 		(mayNotPlay || !s.canOfferOriginal(c, title, manifest)) {
 		selection = playlist.SelectEncoded

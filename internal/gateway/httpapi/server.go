@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/credential/token"
 	"github.com/dimora/playhead/internal/demand"
@@ -36,6 +37,7 @@ type Schedulers interface {
 	GetBackpressure(titleHash uint64) demand.Backpressure
 	GetSessionWait(sessionID demand.ID) (wait time.Duration, isWaiting bool)
 	GetStatus(ctx context.Context) (client.Status, error)
+	ReportRepair(ctx context.Context, report schedulerpb.DamageReport)
 	GetTimeline(ctx context.Context, title segment.TitleVersion) (map[segment.Track]client.TrackTimeline, error)
 	Explain(ctx context.Context, key segment.Key) (client.SegmentExplanation, error)
 }

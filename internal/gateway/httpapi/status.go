@@ -31,6 +31,7 @@ func (s *server) getStatus(c *call) error {
 	var group sync.WaitGroup
 	group.Go(func() { store, storeErr = s.getStoreStatus(ctx) })
 	status, schedulerErr := s.Schedulers.GetStatus(ctx)
+	status.DamagedTitles = s.removeDeletedTitles(ctx, status.DamagedTitles)
 	group.Wait()
 
 	status.Store, status.Gateway = store, s.describeGateway()

@@ -161,6 +161,7 @@ func TestDefaultEncodesServeThePlayersThatGetNoOriginal(t *testing.T) {
 		"ordinary":  {func(*segment.Original) {}, "[360p]"},
 		"HEVC":      {func(original *segment.Original) { original.Tracks[0].Codec = "hvc1" }, "[360p 720p 1080p audio-0]"},
 		"slides":    {func(original *segment.Original) { original.HasOverlaps = true }, "[360p 720p 1080p audio-0]"},
+		"rotated":   {func(original *segment.Original) { original.IsRotated = true }, "[360p 720p 1080p audio-0]"},
 		"high peak": {func(original *segment.Original) { original.Tracks[0].PeakBitsPerSecond = 9e6 }, "[360p 720p 1080p audio-0]"},
 	} {
 		manifest, audio := newLadderManifest(), newAudio(0, "")

@@ -2,11 +2,21 @@ package playlist
 
 import "github.com/dimora/playhead/internal/segment"
 
-// ListDefaultEncodes returns the encoded tracks from which the default playlist is served, also to a player that cannot adapt.
+// IsWithheldFromApple reports whether Apple's players get SelectEncoded, because they may not play the original correctly.
+func IsWithheldFromApple(manifest *segment.Manifest) bool {
+	return manifest.Original.IsRotated || manifest.Original.HasOverlaps
+}
+
+// ListDefaultEncodes returns the encoded tracks from which the default playlist is served to any player.
 func ListDefaultEncodes(manifest *segment.Manifest) (tracks []segment.Track) {
 	isListed := map[segment.Track]bool{}
-	for _, bounds := range []Bounds{{}, {CannotAdapt: true}} {
-		variants := listBoundedVariants(manifest, SelectDefault, bounds)
+	playlists := [][]segment.TrackInfo{
+		listBoundedVariants(manifest, SelectDefault, Bounds{}), listBoundedVariants(manifest, SelectDefault, Bounds{CannotAdapt: true}),
+	}
+	if IsWithheldFromApple(manifest) {
+		playlists = append(playlists, listBoundedVariants(manifest, SelectEncoded, Bounds{}))
+	}
+	for _, variants := range playlists {
 		for _, variant := range variants {
 			if !variant.Track.IsCopied() {
 				isListed[variant.Track.ToEncoded()] = true

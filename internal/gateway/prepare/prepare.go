@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/jobs"
@@ -18,6 +20,8 @@ import (
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -37,6 +41,8 @@ type Config struct {
 	StateDemand      func(demand.Demand) (withdraw func())
 	Failures         *Failures
 	IsSourceReadable func() bool
+	// ReportRepair is schedulerclient.Router.ReportRepair.
+	ReportRepair func(context.Context, schedulerpb.DamageReport)
 	// Profile is the encoding profile of the cluster's workers.
 	Profile string
 }
@@ -80,8 +86,11 @@ func (p *Preparer) ProcessTitle(
 		}
 		code, delay := problem.GetCode(err), jobs.RetryInterval
 		// A title that a job has listed was reachable, so the job outlasts an outage of the whole source.
-		isOutage := code == problem.SourceUnavailable && item.IsInDirectory && !p.IsSourceReadable()
-		if code == problem.Busy || code == problem.StoreFull || isOutage || t.failedAt.IsZero() {
+		isOutage := code == problem.SourceUnavailable &&
+			(item.IsInDirectory && !p.IsSourceReadable() || source.DescribesOutage(err.Error()))
+		// Only an operator ends the loss of an object. A worker's error has only its text.
+		isBusy := code == problem.Busy && !strings.Contains(err.Error(), model.ErrDestroyed.Error())
+		if isBusy || code == problem.StoreFull || isOutage || t.failedAt.IsZero() {
 			t.failedAt = time.Now()
 		}
 		if code == problem.VersionGone {
@@ -118,6 +127,12 @@ func (t *task) attemptTitle(ctx context.Context) (result client.JobResult, _ err
 	}
 	readiness := t.View.AcquireTitle(title.ID, title.TitleVersion)
 	defer readiness.Release()
+	// A worker checks the file before each publish, but the work may need none.
+	if readiness.IsReady(segment.TrackManifest, 0) {
+		if err := t.Titles.CheckContent(ctx, title); err != nil {
+			return result, err
+		}
+	}
 	if t.request.Kind == client.JobIndex {
 		result, err = t.indexTitle(ctx, readiness)
 	} else {
@@ -129,6 +144,13 @@ func (t *task) attemptTitle(ctx context.Context) (result client.JobResult, _ err
 		return result, err
 	} else if current != title {
 		return result, errVersionEnded
+	}
+	if t.request.Kind == client.JobIndex && result.Status == client.ResultOK {
+		repair := schedulerpb.DamageReport{TitleID: title.ID}
+		if !t.hasIndexed {
+			repair.Version = title.Version // Its damage can be newer than its record.
+		}
+		t.ReportRepair(ctx, repair)
 	}
 	return result, nil
 }

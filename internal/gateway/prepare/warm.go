@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/segment/fragment"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -43,8 +44,8 @@ func (t *task) warmTitle(ctx context.Context, readiness *storeview.Title) (resul
 	if manifest, err = t.addCurrentSubtitles(ctx, manifest); err != nil {
 		return result, err
 	}
-	indexes, rangeErr := selectRange(request, manifest.Manifest)
 	tracks, trackErr := selectTracks(request.Renditions, manifest.Manifest, t.item.IsInDirectory)
+	indexes, rangeErr := selectRange(request, manifest.Manifest, tracks)
 	if err := cmp.Or(rangeErr, trackErr); err != nil {
 		if result.Detail = err.Error(); !t.item.IsInDirectory {
 			result.Status = client.ResultFailed
@@ -92,15 +93,28 @@ func (t *task) addCurrentSubtitles(ctx context.Context, manifest titles.Manifest
 	return manifest.ReplaceSubtitles(subtitles, replacement), nil
 }
 
-func selectRange(request *client.JobRequest, manifest *segment.Manifest) (segment.Range, error) {
+func selectRange(request *client.JobRequest, manifest *segment.Manifest, tracks []segment.Track) (segment.Range, error) {
 	duration := manifest.Duration.Seconds()
 	if request.StartSeconds >= duration {
 		return segment.Range{}, fmt.Errorf("the range starts at %gs, but the title lasts %gs", request.StartSeconds, duration)
 	}
 	end := min(cmp.Or(request.EndSeconds, duration), duration)
-	return segment.Range{
+	indexes := segment.Range{
 		Start: uint32(request.StartSeconds / segment.Duration.Seconds()), End: uint32(math.Ceil(end / segment.Duration.Seconds())),
-	}, nil
+	}
+	start, last := time.Duration(request.StartSeconds*float64(time.Second)), time.Duration(end*float64(time.Second))-1
+	for _, track := range tracks {
+		if track.Kind() != segment.KindVideo {
+			continue
+		}
+		// An aligned segment is joined from all that overlap one segment of the original.
+		if aligned := manifest.FindTrack(track.ToAligned()); aligned != nil {
+			timeline := manifest.GetTimeline(aligned)
+			indexes.Start = min(indexes.Start, fragment.NewCut(manifest, aligned, timeline.FindIndex(start)).Sources.Start)
+			indexes.End = max(indexes.End, fragment.NewCut(manifest, aligned, timeline.FindIndex(max(start, last))).Sources.End)
+		}
+	}
+	return indexes, nil
 }
 
 // selectTracks returns the encoded tracks for renditions. With isLenient, a smaller title supplies its highest rendition.

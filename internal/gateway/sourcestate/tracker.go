@@ -4,6 +4,7 @@ package sourcestate
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -15,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/provenance"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
+	"github.com/dimora/playhead/internal/store/storeclient"
 )
 
 // Versions resolves the stored versions of a title, to which a Tracker attaches its records.
@@ -83,6 +85,16 @@ func NewTracker(lifetime context.Context, config Config, versions Versions) *Tra
 // ReloadStatus asks the source for the status of title id, and waits until that is silent for SourceTimeout.
 func (t *Tracker) ReloadStatus(ctx context.Context, id string) *Observation[Status] {
 	return t.statuses.reloadValue(ctx, id, SourceTimeout)
+}
+
+// CheckContent fails with problem.VersionGone if the file of title was edited without a change of its revision.
+// After a change of the file's stamp, that can take a read of all of it.
+func (t *Tracker) CheckContent(ctx context.Context, title segment.TitleRef) error {
+	err := t.guard.CheckTitle(ctx, title)
+	if errors.Is(err, storeclient.ErrUnavailable) && problem.GetCode(err) == problem.Internal {
+		return problem.Errorf(problem.Busy, "%w", err)
+	}
+	return err
 }
 
 func (t *Tracker) isSourceRemote() bool {

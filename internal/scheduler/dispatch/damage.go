@@ -48,9 +48,16 @@ func (l *damageList) applyOutcome(now time.Duration, titleID string, outcome cla
 }
 
 // RecordDamage records that workers have failed with err, whose code is problem.SourceDamaged, at a copied segment.
-func (d *Dispatcher) RecordDamage(now time.Duration, titleID string, err error) {
+func (d *Dispatcher) RecordDamage(now time.Duration, titleID string, version segment.Version, err error) {
 	d.now = now
-	d.damages.addDamage(damage{titleID: titleID, err: err, foundAt: now})
+	d.damages.addDamage(damage{titleID, segment.Key{Title: segment.TitleVersion{Version: version}}, err, now})
+}
+
+// RecordRepair ends the listing of a title as damaged, unless the damage is that of keptVersion, which can be zero.
+func (d *Dispatcher) RecordRepair(titleID string, keptVersion segment.Version) {
+	d.damages = slices.DeleteFunc(d.damages, func(listed damage) bool {
+		return listed.titleID == titleID && listed.key.Title.Version != keptVersion
+	})
 }
 
 // describeTitles returns the latest first, and a fault for each of the first hotTitleCount that is recent.

@@ -8,6 +8,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/scheduler/tuning"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 // failure records the failed attempts at one segment.
@@ -33,6 +34,8 @@ type failure struct {
 	retryHolder *worker
 	// awaitsOtherWorker reserves the segment for a worker that is not among them.
 	awaitsOtherWorker bool
+	// titleErr is the last failure to read the title, since the last final one, of a worker that can read the source.
+	titleErr error
 }
 
 // getRetryTime returns the time from which demand at tier may claim the segment. A nil failure has no delay.
@@ -51,20 +54,30 @@ func (f *failure) getRetryTime(tier demand.Tier) time.Duration {
 	}
 }
 
+// startBackoff suspends the work on the track of held, which has failed, outside must windows.
+func (t *leaseTable) startBackoff(held *lease, isSourceUnavailable, hasJob bool) {
+	failedTrack := held.track
+	backoff := t.tuning.MinTrackBackoff << min(failedTrack.failureCount, t.tuning.MaxBackoffDoublings)
+	failedTrack.resumesAt[demand.Background] = t.now + backoff
+	if isSourceUnavailable {
+		held.holder.sourceFailureExpiresAt = t.now + t.tuning.FaultRetention
+		if backoff = min(backoff, t.tuning.MustRetryDelay); hasJob { // Such an attempt wastes no encode.
+			failedTrack.resumesAt[demand.Background] = t.now + backoff
+		}
+	}
+	failedTrack.resumesAt[demand.Soon] = t.now + backoff
+	failedTrack.failureCount++
+}
+
 func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	failedTrack := held.track
 	if failedTrack.ready.Contains(index) {
 		return
 	}
 	t.statistics.FailureCount++
-	backoff := t.tuning.MinTrackBackoff << min(failedTrack.failureCount, t.tuning.MaxBackoffDoublings)
-	failedTrack.resumesAt[demand.Background] = t.now + backoff
-	if problem.GetCode(err) == problem.SourceUnavailable {
-		held.holder.sourceFailureExpiresAt = t.now + t.tuning.FaultRetention
-		backoff = min(backoff, t.tuning.MustRetryDelay) // Such an attempt wastes no encode.
-	}
-	failedTrack.resumesAt[demand.Soon] = t.now + backoff
-	failedTrack.failureCount++
+	hasJob := slices.ContainsFunc(failedTrack.title.viewers, func(current *viewer) bool { return current.IsJob })
+	isUnavailable := problem.GetCode(err) == problem.SourceUnavailable
+	t.startBackoff(held, isUnavailable, hasJob)
 	pending := failedTrack.ensurePending(index)
 	if pending.failure == nil {
 		pending.failure = &failure{tuning: t.tuning}
@@ -72,7 +85,11 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	failed := pending.failure
 	failed.err, failed.failedAt = err, t.now
 	failed.attemptCount++
-	failed.hasJob = slices.ContainsFunc(failedTrack.title.viewers, func(current *viewer) bool { return current.IsJob })
+	failed.hasJob = hasJob
+	isOutage := isUnavailable && source.DescribesOutage(err.Error())
+	if isUnavailable && !isOutage {
+		failed.titleErr = err
+	}
 	// A run reads ahead, so its error can belong to a later segment. The retry is a single segment.
 	isPermanent := problem.GetCode(err).IsPermanent() && held.Segments.Len() == 1
 	failed.awaitsOtherWorker = t.addRetry(held, index, isPermanent)
@@ -80,7 +97,10 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 	if !failed.isFinal {
 		return
 	}
-	failed.workers, failed.confirmingWorkers = nil, nil
+	if isOutage && failed.titleErr != nil { // Jobs wait for an outage without a limit, so every attempt must have met one.
+		err, failed.err = failed.titleErr, failed.titleErr
+	}
+	failed.workers, failed.confirmingWorkers, failed.titleErr = nil, nil, nil
 	if problem.GetCode(err) == problem.IncompleteProbe {
 		err = problem.Errorf(problem.SourceUnavailable, "the other workers cannot read the source: %s", err.Error())
 		failed.err = err
@@ -91,6 +111,9 @@ func (t *leaseTable) recordFailure(held *lease, index uint32, err error) {
 		t.damages.addDamage(damage{held.Title.ID, held.Title.Key(held.Track, index), err, t.now})
 	} else if !isPostponed && (held.Track == segment.TrackManifest || !failedTrack.title.isProbeUndone()) {
 		t.statistics.recordFinalFailure(t.now, held.Title.ID, err)
+		if hasJob && !problem.GetCode(err).IsPermanent() {
+			t.statistics.jobRetryAt = failedTrack.resumesAt[demand.Background]
+		}
 	}
 	failedTrack.title.hasFailure = true
 	var notified []GatewayID
@@ -110,6 +133,27 @@ func (v *viewer) waitsFor(tier demand.Tier) bool {
 func (t *track) endBackoff() {
 	t.failureCount = 0
 	clear(t.resumesAt[:])
+}
+
+// repeatForJob makes the failed segments of a job's new demand claimable, so that its verdict comes from a read of its own.
+// A job states its demand again after each temporary failure, which therefore keeps its retry time.
+func (t *leaseTable) repeatForJob(job *viewer) {
+	if !job.IsJob || !job.title.hasFailure {
+		return
+	}
+	for _, queued := range job.cursors {
+		for index, pending := range queued.track.pending {
+			failed := pending.failure
+			if failed == nil || !failed.isFinal || job.findTier(index) != demand.Background {
+				continue
+			}
+			if code := problem.GetCode(failed.err); !failed.hasJob || code.IsPermanent() && code != problem.VersionGone {
+				*failed = failure{tuning: t.tuning, err: failed.err, failedAt: failed.failedAt}
+				queued.track.endBackoff()
+				t.titles.scheduleRescan(job.title, t.now)
+			}
+		}
+	}
 }
 
 // sendKnownFailures reports the failed segments that a request of the viewer can

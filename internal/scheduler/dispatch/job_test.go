@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/scheduler/dispatch"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source"
 )
 
 func newWarmDemand(titleID string) demand.Demand {
@@ -66,7 +68,7 @@ func TestAJobLearnsItsFailuresAndTheStatusNamesTheTitle(t *testing.T) {
 	h.reportSlots(1, claim.IdleSlack)
 	h.failClaim(h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background))[0])
 	require.Equal(t, []error{errDamaged}, h.failures)
-	h.RecordDamage(h.now, "b", errDamaged)
+	h.RecordDamage(h.now, "b", newTitle("b").Version, errDamaged)
 	status, _ := h.BuildStatus(func() {})
 	require.Len(t, status.DamagedTitles, 2)
 	require.Equal(t, "source_damaged in title b: no frames", status.Faults[0].Detail)
@@ -165,4 +167,68 @@ func TestASchedulerWithoutViewersClaimsTheShareOfItsJobs(t *testing.T) {
 	require.Empty(t, h.advanceTime(time.Second, func() []claim.Claim { return h.reportSlots(1, time.Minute) }))
 	pass := requireClaims(t, "a:0", h.requestClaims(1))[0]
 	require.False(t, claim.CanPreempt(time.Minute, time.Second, pass.Slack), "look-ahead work must not preempt it")
+}
+
+func TestANewJobReadsATitleThatHasFailedBefore(t *testing.T) {
+	for name, earlier := range map[string]demand.Demand{
+		"for a job": demand.BuildIndexDemand(newTitle("a"), 0, demand.Background), "for a viewer": newDemand("a", segmentCount-1, 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSchedulerHarness(t, dispatch.Config{})
+			h.reportSlots(1, claim.IdleSlack)
+			failed := h.stateDemand(1, earlier)[0]
+			require.Empty(t, h.failClaim(failed))
+			require.Equal(t, []error{errDamaged}, h.failures)
+			h.WithdrawDemand(h.now, gatewayID, 1)
+			job := earlier
+			job.Windows, job.IsJob = []demand.Window{{Tier: demand.Background, Range: failed.Segments}}, true
+			claims := append(h.stateDemand(2, job), h.advanceTime(claim.TickInterval, nil)...)
+			require.Len(t, claims, 1)
+			require.Len(t, h.failures, 1, "the old failure was sent again")
+			require.Empty(t, h.failClaim(claims[0]))
+			require.Empty(t, h.stateDemand(2, job), "a repeated statement is no new job")
+		})
+	}
+}
+
+func TestStatusFailsForAsLongAsEveryClaimOfAJobDoes(t *testing.T) {
+	for _, failure := range []error{source.MarkOutage(errUnavailable), errors.New("the encoder has crashed")} {
+		h, stated := newSerialHarness(dispatch.Config{}), demand.BuildIndexDemand(newTitle("a"), 0, demand.Background)
+		h.advanceTime(5*time.Minute, func() []claim.Claim {
+			for _, granted := range append(h.stateDemand(1, stated), h.requestClaims(1)...) {
+				h.reportOutcome(granted, claim.Outcome{Kind: claim.Failed, Err: failure})
+			}
+			if status, _ := h.BuildStatus(func() {}); len(h.failures) > 0 {
+				require.NotEmpty(t, status.Faults, "%v after %s", failure, h.now)
+			}
+			return nil
+		})
+		require.NotEmpty(t, h.failures)
+	}
+}
+
+func TestAJobLearnsOfAnOutageOnlyIfEveryAttemptHasMetOne(t *testing.T) {
+	errOutage := source.MarkOutage(errUnavailable)
+	for _, firstErr := range []error{errOutage, errUnavailable} {
+		h, failure := newSerialHarness(dispatch.Config{}), firstErr
+		h.stateDemand(1, demand.BuildIndexDemand(newTitle("a"), 0, demand.Background))
+		h.advanceTime(2*time.Second, func() []claim.Claim {
+			for _, granted := range h.requestClaims(1) {
+				h.reportOutcome(granted, claim.Outcome{Kind: claim.Failed, Err: failure})
+				failure = errOutage
+			}
+			return nil
+		})
+		require.Equal(t, []error{firstErr}, h.failures)
+	}
+}
+
+func TestARepairEndsTheListingOfATitleUnlessItKeepsItsVersion(t *testing.T) {
+	h, version := newSchedulerHarness(t, dispatch.Config{}), newTitle("a").Version
+	for keptVersion, expectedCount := range map[segment.Version]int{version: 1, version + 1: 0, 0: 0} {
+		h.RecordDamage(h.now, "a", version, errDamaged)
+		h.RecordRepair("a", keptVersion)
+		status, _ := h.BuildStatus(func() {})
+		require.Len(t, status.DamagedTitles, expectedCount)
+	}
 }

@@ -47,6 +47,8 @@ type statistics struct {
 	lastFailure             error
 	lastFailureAt           time.Duration
 	encodeCountSinceFailure int
+	// jobRetryAt is the end of the backoff after the latest temporary failure for a job.
+	jobRetryAt time.Duration
 }
 
 type bucket struct {
@@ -102,7 +104,7 @@ func (s *statistics) recordFinalFailure(now time.Duration, titleID string, err e
 func (s *statistics) listFaults(now, retryDelay time.Duration) []client.Fault {
 	age, health := now-s.lastFailureAt, client.HealthFailing
 	isPermanent := problem.GetCode(s.lastFailure).IsPermanent()
-	if s.lastFailure == nil || age > bucketCount*bucketDuration ||
+	if s.lastFailure == nil || age > bucketCount*bucketDuration && now > s.jobRetryAt+2*retryDelay ||
 		s.encodeCountSinceFailure > 0 && (isPermanent || age > 2*retryDelay) {
 		return nil
 	} else if isPermanent {

@@ -144,6 +144,7 @@ func (d *Dispatcher) restateViewer(current *viewer, stated demand.Demand) {
 	}
 	if current.title == nil {
 		d.attachViewer(current)
+		d.leases.repeatForJob(current)
 	}
 	current.addMustReferences(max(earliestEntry, current.startedAt))
 	d.removeMustReferences(current, previousWindows)

@@ -70,12 +70,25 @@ func (r *Router) GetStatus(ctx context.Context) (client.Status, error) {
 // ReportDamage lists a title, whose copied segment has failed with cause, in the status of its scheduler.
 func (r *Router) ReportDamage(ctx context.Context, title segment.TitleRef, cause error) {
 	if owner := r.findOwner(title.TitleHash); owner != nil {
-		ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-		defer cancel()
-		encoded, _ := json.Marshal(schedulerpb.DamageReport{TitleID: title.ID, Detail: cause.Error()}) // It has only strings.
-		// The next failure is reported again.
-		_, _ = schedulerpb.NewInspectionServiceClient(owner.connection).ReportDamage(ctx, &schedulerpb.Document{Json: encoded})
+		owner.sendDamageReport(ctx, schedulerpb.DamageReport{TitleID: title.ID, Version: title.Version, Detail: cause.Error()})
 	}
+}
+
+// ReportRepair sends report, which has no Detail, to all schedulers. Any of them can have owned the title.
+func (r *Router) ReportRepair(ctx context.Context, report schedulerpb.DamageReport) {
+	var group sync.WaitGroup
+	for _, scheduler := range r.schedulers {
+		group.Go(func() { scheduler.sendDamageReport(ctx, report) })
+	}
+	group.Wait()
+}
+
+// sendDamageReport ignores a failure, because the next observation of the title is reported again.
+func (s *scheduler) sendDamageReport(ctx context.Context, report schedulerpb.DamageReport) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	encoded, _ := json.Marshal(report) // All its members are strings in JSON.
+	_, _ = schedulerpb.NewInspectionServiceClient(s.connection).ReportDamage(ctx, &schedulerpb.Document{Json: encoded})
 }
 
 func (r *Router) findOwner(titleHash uint64) *scheduler {
