@@ -41,6 +41,7 @@ lost, swapped and foreign chunks, repairs, copies that change the ETags, subtitl
 - an intact title plays, with its current subtitles, and every stored digest can be rebuilt;
 - a swapped or foreign chunk is refused.
 
-Before the fixes, 5 of its 6 default histories failed. Its sources are small, so other tests cover sampled probes and the gateway's look-ups.
+Before the fixes, 5 of its 6 default histories failed. 90 histories found one fault, in the model: whether the probe of a tiny damaged file
+reaches the gap depends on timing, so a pass can fail where a concurrent probe succeeds. Its sources are small, so other tests cover sampled probes and the gateway's look-ups.
 
     go test ./internal/worker/executor -run RandomLifecycles -lifecycle-seeds 30

@@ -71,7 +71,7 @@ func (clearSealer) SealWithDigest(_ segment.Key, _ segment.Digest, plaintext []b
 	return slices.Clone(plaintext), nil
 }
 
-// hookedEncoder calls afterRead, if set, after each read of an index pass that has the worker's own settings.
+// hookedEncoder calls afterRead, if set, after the next read of an index pass that has the worker's own settings.
 type hookedEncoder struct {
 	*ffmpeg.Encoder
 	afterRead func()
@@ -81,8 +81,9 @@ func (e *hookedEncoder) IndexSource(
 	ctx context.Context, title segment.TitleRef, file source.File, reportProgress func(int64) error,
 ) (encoder.IndexResult, error) {
 	result, err := e.Encoder.IndexSource(ctx, title, file, reportProgress)
-	if e.afterRead != nil {
-		e.afterRead()
+	if afterRead := e.afterRead; afterRead != nil {
+		e.afterRead = nil
+		afterRead()
 	}
 	return result, err
 }

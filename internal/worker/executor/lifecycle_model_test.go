@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -51,7 +50,7 @@ var lifecycleOperations = map[string]func(*lifecycleModel){
 	"lose-header": func(m *lifecycleModel) { m.loseChunk(0) },
 	"lose-second": func(m *lifecycleModel) { m.loseChunk(1) },
 	"index-while-playing": func(m *lifecycleModel) {
-		m.encoder.afterRead = sync.OnceFunc(func() { _, _ = m.ensureManifest(m.findCurrentVersion()) })
+		m.encoder.afterRead = func() { _, _ = m.ensureManifest(m.findCurrentVersion()) }
 		m.indexTitle()
 		m.encoder.afterRead = nil
 	},
@@ -118,13 +117,15 @@ func (m *lifecycleModel) requireSuccess(err error) {
 
 func (m *lifecycleModel) indexTitle() {
 	title := m.findCurrentVersion()
-	err := m.runTask(title, segment.TrackIndexRecord, uint32(len(m.listRecords(title))))
+	recordIndex := uint32(len(m.listRecords(title)))
+	err := m.runTask(title, segment.TrackIndexRecord, recordIndex)
 	if problem.GetCode(err) == problem.VersionGone {
-		title, err = m.findCurrentVersion(), nil
+		title, recordIndex, err = m.findCurrentVersion(), 0, nil
 	}
 	records := m.listRecords(title)
-	if m.undoDamage != nil && records == nil {
-		require.Equal(m, problem.SourceDamaged, problem.GetCode(err), err)
+	if m.undoDamage != nil && recordIndex == 0 && (err != nil || records == nil) {
+		// Nothing is playable, and no earlier record remains the verdict.
+		require.True(m, err == nil || problem.GetCode(err) == problem.SourceDamaged, err)
 		return
 	}
 	require.NoError(m, err)
