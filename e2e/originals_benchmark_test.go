@@ -17,15 +17,16 @@ func createBenchmarkClip(t *testing.T, path string) {
 func TestPeakMovesTheViewersOfACutZoneAndAuditsTheirSegments(t *testing.T) {
 	t.Parallel()
 	archiveDirectory := t.TempDir()
-	for index := range 6 {
+	for index := range 7 {
 		createBenchmarkClip(t, fmt.Sprintf("%s/clip-title-%02d.mp4", archiveDirectory, index))
 	}
-	output := runProgram(t, benchPath, append(strings.Fields("peak --viewers 30 --encode-viewers 1 --title-duration 64s "+
-		"--audit-count 50 --cores worker=3,gateway=4,store=8,tools=4 "+
+	output := runProgram(t, benchPath, append(strings.Fields("peak --viewers 30 --encode-viewers 1 --title-duration 384s "+
+		"--audit-count 50 --failover client --cores worker=3,gateway=4,store=8,tools=4 "+
 		"--phases arrivals=5,steady=0,storm=5,paused=0,resumed=0,killed=0,restarted=0,cut=10,returned=0,normal=0"),
 		archiveDirectory, t.TempDir()+"/run")...)
 	require.Regexp(t, `\nstorm +storm +[1-9]`, output)
-	require.Regexp(t, `move_s {Count:[1-9]`, output)
+	require.Regexp(t, `move_s {count [1-9]`, output)
+	require.Contains(t, output, "failover client, slow_nodes [gateway-1 store-2], missing_machines []")
 	require.Contains(t, output, "audited_count 50, violation_count 0,")
 }
 

@@ -24,10 +24,17 @@ func newPeakCommand() *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	config, peak, flags := localrun.Config{}, localrun.PeakConfig{}, command.Flags()
-	completeConfig := addRunFlags(command, &config, localDefaults{coreShares: []int{18, 7, 3, 4}, titleDuration: 15 * time.Minute})
+	completeConfig := addRunFlags(command, &config, localDefaults{coreShares: []int{18, 7, 3, 4}, titleDuration: 3 * time.Hour})
 	flags.IntVar(&config.Workload.ViewerCount, "viewers", 5000, "number of concurrent viewers")
-	flags.IntVar(&peak.EncodeViewerCount, "encode-viewers", 5, "number of those who play encodes")
-	flags.Float64Var(&config.PeakLoad, "peak-load", 0, "play only encodes, with the number of viewers that gives this load")
+	flags.IntVar(&peak.EncodeViewerCount, "encode-viewers", -1,
+		"number of those who play encodes; if negative, one in 200, but at most 5 for every 16 workers")
+	flags.BoolVar(&peak.HasSlowNodes, "slow-nodes", true,
+		"take half of the CPU time of one gateway in ten and of one store node")
+	flags.DurationVar(&peak.WorkerTimeout, "worker-timeout", time.Minute,
+		"time for which a prepared run waits for machines that have only workers")
+	addFailoverFlag(flags, &peak.Failover)
+	flags.Float64Var(&config.PeakLoad, "peak-load", 0,
+		fmt.Sprintf("play only encodes, in the phases %v, with the number of viewers that gives this load", localrun.EncodePhases))
 	flags.StringVar(&config.CalibrationPath, "calibration", "", "file of the encode costs (default: costs.json in the archive)")
 	flags.IntVar(&peak.AuditCount, "audit-count", 100_000, "segments to fetch again without a minority of the store")
 	flags.StringArrayVar(&peak.Settings, "set", nil, "NAME=VALUE for the nodes that have such a flag; can be repeated")
@@ -37,7 +44,7 @@ func newPeakCommand() *cobra.Command {
 		fmt.Sprintf("seconds of a phase; 0 omits it (default: %v)", localrun.PeakPhases))
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		config.Directory, peak.RunDirectory = arguments[0], arguments[1]
-		peak.Phases, err = selectPhases(*phaseSeconds)
+		peak.Phases, err = selectPhases(*phaseSeconds, config.PeakLoad != 0)
 		if config.PeakLoad != 0 {
 			err = cmp.Or(err, validatePeakLoad(config.PeakLoad))
 		}
@@ -81,8 +88,11 @@ func runLocalPeak(command *cobra.Command, config localrun.Config, peak localrun.
 	return localrun.RunZones(command.Context(), toolCores, arguments, command.OutOrStdout(), command.ErrOrStderr())
 }
 
-func selectPhases(secondsByName map[string]int) ([]localrun.Phase, error) {
+func selectPhases(secondsByName map[string]int, playsEncodes bool) ([]localrun.Phase, error) {
 	phases, step := slices.Clone(localrun.PeakPhases), int(report.IntervalLength.Seconds())
+	if playsEncodes {
+		phases = slices.Clone(localrun.EncodePhases)
+	}
 	for name, seconds := range secondsByName {
 		index := slices.IndexFunc(phases, func(phase localrun.Phase) bool { return phase.Name == name })
 		if index < 0 || seconds < 0 || seconds%step != 0 {

@@ -13,9 +13,14 @@ import (
 	"github.com/dimora/playhead/internal/bench/report"
 	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/wait"
 )
 
-const auditRequestCount = 32
+const (
+	auditRequestCount = 32
+	// remuxAttemptCount bounds the attempts at a copied segment. Its remux can be refused while all generators audit at once.
+	remuxAttemptCount = 5
+)
 
 // auditor fetches segments of one trace, and adds them to measured.
 type auditor struct {
@@ -46,9 +51,15 @@ func AuditMeasurements(ctx context.Context, config Config, measured *report.Meas
 	}
 	measured.Audited = trace.SegmentSet{}
 	return requestSegments(ctx, len(ids), auditRequestCount, a.Logger, func(ctx context.Context, index int) error {
-		return a.Gateways.callAny(ctx, index, func(ctx context.Context, gateway *client.Client) error {
-			return a.auditSegment(ctx, gateway, ids[index])
-		})
+		for attempt := 1; ; attempt++ {
+			err := a.Gateways.callAny(ctx, index, func(ctx context.Context, gateway *client.Client) error {
+				return a.auditSegment(ctx, gateway, ids[index])
+			})
+			if !isBusy(err) || !ids[index].Track.IsCopied() || attempt == remuxAttemptCount {
+				return err
+			}
+			_ = wait.Sleep(ctx, computeRetryDelay(err))
+		}
 	})
 }
 

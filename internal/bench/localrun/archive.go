@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ type clip struct {
 	path, options string
 	// weight is the content's share of the titles, relative to the others.
 	weight int
+	// durationDivisor, unless it is zero, makes the content that many times shorter than Config.TitleDuration.
+	durationDivisor time.Duration
 }
 
 // listClips returns Config.ClipPaths or generated clips of 24 s. Those for encodes have the mix of the reference archive.
@@ -130,9 +133,10 @@ func (b *benchmark) writePlainTitle(ctx context.Context, index int, plainName st
 			return err
 		}
 	}
+	duration := b.TitleDuration / max(b.clips[index].durationDivisor, 1)
 	// With one input, each loop would last as long as the longer stream, and leave a gap in the other.
 	_, err := b.runProgram(ctx, "ffmpeg", "-v", "error", "-stream_loop", "-1", "-i", clipPath, "-stream_loop", "-1", "-i", clipPath,
-		"-map", "0:V:0", "-map", "1:a:0?", "-t", fmt.Sprint(b.TitleDuration.Seconds()), "-c", "copy", plainName)
+		"-map", "0:V:0", "-map", "1:a:0?", "-t", fmt.Sprint(duration.Seconds()), "-c", "copy", "-y", plainName)
 	return err
 }
 
@@ -144,7 +148,7 @@ func (b *benchmark) writeContent(ctx context.Context, index int) (size int64, _ 
 	if err := b.writePlainTitle(ctx, index, plainName); err != nil {
 		return 0, err
 	}
-	plain, err := os.Open(plainPath)
+	plain, err := os.OpenFile(plainPath, os.O_RDWR, 0)
 	if err != nil {
 		return 0, err
 	}
@@ -159,9 +163,23 @@ func (b *benchmark) writeContent(ctx context.Context, index int) (size int64, _ 
 	case "age":
 		_, err = b.runProgram(ctx, b.Program, "seal", "--identity", "source.key", plainPath, contentPath+Formats[b.Format])
 	default:
-		err = objectserver.WriteChunks(plain, contentPath, b.ChunkBytes)
+		err = objectserver.WriteChunks(&freeingReader{file: plain}, contentPath, b.ChunkBytes)
 	}
 	return info.Size(), err
+}
+
+// freeingReader frees the blocks of file that it has read, so that a content never takes twice its size.
+type freeingReader struct {
+	file   *os.File
+	offset int64
+}
+
+func (r *freeingReader) Read(buffer []byte) (int, error) {
+	count, err := r.file.Read(buffer)
+	// A file system without holes only needs more space.
+	_ = unix.Fallocate(int(r.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, r.offset, int64(count))
+	r.offset += int64(count)
+	return count, err
 }
 
 func (b *benchmark) hasFile(name string) bool {

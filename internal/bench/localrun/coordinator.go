@@ -2,10 +2,12 @@ package localrun
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -81,18 +83,21 @@ func (r *peakRun) getValue(ctx context.Context, key string, value any) error {
 }
 
 // waitForMachines returns the time at which every required machine had reached stage.
-func (r *peakRun) waitForMachines(ctx context.Context, stage string) (reachedAt time.Time, err error) {
+// A positive timeout limits how long the coordinator waits for the others.
+func (r *peakRun) waitForMachines(ctx context.Context, stage string, timeout time.Duration) (reachedAt time.Time, err error) {
 	if r.machine.isRequired() {
 		err = r.putValue(ctx, stage+"/"+r.machine.Host, true)
 	}
 	if r.isCoordinator() {
+		waitCtx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, math.MaxInt64))
+		defer cancel()
 		for _, machine := range r.Layout {
-			if err == nil && machine.isRequired() {
-				err = r.getValue(ctx, stage+"/"+machine.Host, nil)
+			if machine.isRequired() && r.waitForMachine(waitCtx, stage, machine) != nil {
+				break
 			}
 		}
 		if err == nil {
-			r.Logger.Info("all machines are ready", "stage", stage)
+			r.Logger.Info("stage ended", "stage", stage)
 			err = r.putValue(ctx, stage, time.Now())
 		}
 	}
@@ -100,4 +105,10 @@ func (r *peakRun) waitForMachines(ctx context.Context, stage string) (reachedAt 
 		err = r.getValue(ctx, stage, &reachedAt)
 	}
 	return reachedAt, err
+}
+
+// waitForMachine logs a machine that holds up the others.
+func (r *peakRun) waitForMachine(ctx context.Context, stage string, machine *Machine) error {
+	defer time.AfterFunc(resultTimeout, func() { r.Logger.Info("waiting", "stage", stage, "host", machine.Host) }).Stop()
+	return r.getValue(ctx, stage+"/"+machine.Host, nil)
 }

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dimora/playhead/internal/bench/load"
@@ -71,6 +72,8 @@ type benchmark struct {
 	cluster        *localcluster.Cluster
 	gateways       *load.Gateways
 	storeAddresses []string
+	// isSourceUnlimited is objectserver.Config.IsUnlimited.
+	isSourceUnlimited atomic.Bool
 }
 
 // Run changes the environment and the CPU affinity of the process, which is both the generator and the object server.
@@ -133,7 +136,7 @@ func (b *benchmark) runCommands(ctx context.Context, commandLines ...string) (ou
 func (b *benchmark) startObjectServer(machineCount int) *httptest.Server {
 	server := httptest.NewServer(objectserver.NewHandler(objectserver.Config{
 		Directory: b.getPath(contentDirectory), Latency: 30 * time.Millisecond, RequestBytesPerSecond: 80e6,
-		TotalBytesPerSecond: cmp.Or(b.SourceBytesPerSecond, 300e6*float64(machineCount)),
+		TotalBytesPerSecond: cmp.Or(b.SourceBytesPerSecond, 300e6*float64(machineCount)), IsUnlimited: &b.isSourceUnlimited,
 	}))
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") || strings.HasPrefix(name, "PLAYHEAD_") {

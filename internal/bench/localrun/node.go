@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -24,6 +26,10 @@ type node struct {
 	ordinal, port int
 	// command is nil unless the node runs on this machine.
 	command *exec.Cmd
+	// signalMutex guards isPaused, and orders the signals of a pause and those of throttleProcess.
+	signalMutex          sync.Mutex
+	isPaused             bool
+	throttledNanoseconds atomic.Int64
 }
 
 func (n *node) getName() string { return fmt.Sprint(n.role, "-", n.ordinal) }
@@ -39,6 +45,9 @@ func (n *node) describeNode() launcher.Node {
 
 // sendSignal also reaches the encoders of a worker.
 func (n *node) sendSignal(signal syscall.Signal) {
+	n.signalMutex.Lock()
+	defer n.signalMutex.Unlock()
+	n.isPaused = signal == syscall.SIGSTOP
 	_ = n.command.Process.Signal(signal) // The samples show a node that has exited.
 	processes, _ := procfs.AllProcs()
 	for _, process := range processes {

@@ -9,7 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -28,8 +28,12 @@ const (
 	startDelay = 5 * time.Second
 	// resultTimeout bounds the wait for one machine's result or failure.
 	resultTimeout = 10 * time.Second
-	// workerTimeout is how long a run waits for machines that are not required.
-	workerTimeout = time.Minute
+	// finishTimeout bounds each stage after the trace, so that a lost machine or a broken cluster still leaves a report.
+	finishTimeout = 2 * time.Minute
+	// auditSegmentTimeout is added to finishTimeout for each segment that a generator audits.
+	auditSegmentTimeout = 10 * time.Millisecond
+	// auditSpareInterval adds one segment in so many to an audit, because several generators can choose the same.
+	auditSpareInterval = 20
 	// remoteGatewayCount is the number of gateways of other zones to which a generator beside a gateway fails over.
 	remoteGatewayCount = 4
 )
@@ -46,6 +50,11 @@ type PeakConfig struct {
 	// EncodeViewerCount of the viewers play encodes. With Config.PeakLoad, all do.
 	EncodeViewerCount int
 	AuditCount        int
+	Failover          load.Failover
+	// WorkerTimeout is how long a prepared run waits for the machines that are not required.
+	WorkerTimeout time.Duration
+	// HasSlowNodes takes half of the CPU time of the nodes of listSlowNodes.
+	HasSlowNodes bool
 }
 
 // peakRun is the state of one machine.
@@ -56,6 +65,8 @@ type peakRun struct {
 	// storeEnvironment keeps the user's credentials, for the cold tier.
 	storeEnvironment []string
 	result           machineResult
+	// stageTimes describes how long each finished stage took.
+	stageTimes []string
 }
 
 // machineResult is what a machine sends to the coordinator.
@@ -65,12 +76,13 @@ type machineResult struct {
 	// Measurements is nil without viewers. MoveTimes holds the time from the cut to each session's first answer in another zone.
 	Measurements *report.Measurements
 	MoveTimes    histogram.Histogram
+	UnmovedCount int
 }
 
 func newPeakRun(config Config, peak PeakConfig) *peakRun {
 	r := &peakRun{benchmark: &benchmark{Config: config}, PeakConfig: peak, storeEnvironment: os.Environ()}
 	r.machine, r.storeAddresses = r.Layout.findMachine(r.Host), listAddresses(r.Layout.listNodes(launcher.RoleStore), "")
-	r.clips = slices.Concat(listPeakOriginals(), listReferenceClips())
+	r.clips = listPeakClips()
 	return r
 }
 
@@ -108,12 +120,12 @@ func RunMachine(ctx context.Context, config Config, peak PeakConfig, output io.W
 }
 
 func (r *peakRun) runStages(ctx context.Context, output io.Writer) error {
-	if r.machine.formatRoles() != launcher.RoleStore && !r.hasFile(filepath.Join(contentDirectory, r.formatPlainName(0))) {
-		if _, err := r.writeContents(ctx); err != nil {
-			return err
-		}
+	start := time.Now()
+	if err := r.prepareMachine(ctx); err != nil {
+		return err
 	}
 	defer r.startObjectServer(max(len(r.machine.listNodes(launcher.RoleWorker)), 1)).Close()
+	r.isSourceUnlimited.Store(true)
 	token, err := r.createToken(ctx)
 	for _, node := range r.machine.nodes {
 		if err == nil && node.role != roleViewers {
@@ -125,23 +137,45 @@ func (r *peakRun) runStages(ctx context.Context, output io.Writer) error {
 		r.gateways, _ = load.NewGateways(listAddresses(r.listGateways(), "http://"), token) // Those are URLs.
 		err = r.generatePeakTrace(ctx)
 	}
-	var start time.Time
 	for _, stage := range []struct {
 		name string
 		run  func(context.Context) error
+		// timeout is that of waitForMachines.
+		timeout time.Duration
 	}{
-		{"started", func(context.Context) error { return err }}, {"indexed", r.initializeCluster}, {"copied", r.copyIndexes},
-		{"played", func(ctx context.Context) error { return r.playPhases(ctx, start.Add(startDelay)) }},
-		{"destroyed", r.destroyStores}, {"audited", r.auditSegments},
-		{"reported", func(ctx context.Context) error { return r.writeReport(ctx, output) }},
+		{"started", func(context.Context) error { return err }, 0}, {"indexed", r.initializeCluster, 0}, {"copied", r.copyIndexes, 0},
+		{"joined", func(ctx context.Context) error {
+			return r.waitForWorkers(ctx, len(r.Layout.listNodes(launcher.RoleWorker)), r.WorkerTimeout)
+		}, 0},
+		{"played", func(ctx context.Context) error { return r.playPhases(ctx, start.Add(startDelay)) }, finishTimeout},
+		{"destroyed", r.destroyStores, finishTimeout}, {"audited", r.auditSegments, r.computeAuditTimeout() + resultTimeout},
+		{"reported", func(ctx context.Context) error { return r.writeReport(ctx, output) }, resultTimeout},
 	} {
+		previous := start
 		if err := stage.run(ctx); err != nil {
 			return err
-		} else if start, err = r.waitForMachines(ctx, stage.name); err != nil {
+		} else if start, err = r.waitForMachines(ctx, stage.name, stage.timeout); err != nil {
+			return err
+		}
+		r.stageTimes = append(r.stageTimes, fmt.Sprintf("%s=%.0f", stage.name, start.Sub(previous).Seconds()))
+	}
+	return nil
+}
+
+// prepareMachine fails at once if a program that a later stage needs is missing.
+func (r *peakRun) prepareMachine(ctx context.Context) error {
+	readsSource := slices.ContainsFunc([]string{launcher.RoleWorker, launcher.RoleGateway, roleViewers}, r.machine.hasRole)
+	for program, isNeeded := range map[string]bool{
+		r.Program: true, "ffmpeg": readsSource, "ip": r.machine.Zone == r.getCutZone(),
+	} {
+		if _, err := exec.LookPath(program); err != nil && isNeeded {
 			return err
 		}
 	}
-	return nil
+	if !readsSource {
+		return nil
+	}
+	return r.restoreContents(ctx)
 }
 
 // listGateways returns all gateways, or the one on this machine and then the next ones of other zones.
@@ -155,7 +189,7 @@ func (r *peakRun) listGateways() []*node {
 	return append(own[:1], remote[:min(len(remote), remoteGatewayCount)]...)
 }
 
-// initializeCluster creates the store, waits for the workers, and indexes one title of each content.
+// initializeCluster creates the store, waits for a worker, and indexes one title of each content.
 func (r *peakRun) initializeCluster(ctx context.Context) error {
 	if !r.isCoordinator() {
 		return nil
@@ -163,18 +197,28 @@ func (r *peakRun) initializeCluster(ctx context.Context) error {
 	if _, err := r.runProgram(ctx, "env", append(r.listSettings(), r.Program, "store", "init")...); err != nil {
 		return err
 	}
-	deadline, workerCount := time.Now().Add(workerTimeout), len(r.Layout.listNodes(launcher.RoleWorker))
-	if err := wait.NewBackoff(time.Second, time.Second).Retry(ctx, func() bool {
-		status, err := r.gateways.GetStatus(ctx)
-		return err == nil && status.WorkerSlots >= workerCount || time.Now().After(deadline)
-	}); err != nil {
+	if err := r.waitForWorkers(ctx, 1, max(r.WorkerTimeout, finishTimeout)); err != nil {
 		return err
 	}
 	var templates []*trace.Title
 	for index := range r.clips {
-		templates = append(templates, &trace.Title{ID: r.formatPeakID(0, index)})
+		if r.PeakLoad == 0 || index >= peakOriginalCount {
+			templates = append(templates, &trace.Title{ID: r.formatPeakID(0, index)})
+		}
 	}
 	return r.indexTitles(ctx, templates)
+}
+
+// waitForWorkers makes the coordinator wait until count workers have registered, or for timeout.
+func (r *peakRun) waitForWorkers(ctx context.Context, count int, timeout time.Duration) error {
+	deadline := time.Now().Add(timeout)
+	return wait.NewBackoff(time.Second, time.Second).Retry(ctx, func() bool {
+		if !r.isCoordinator() || time.Now().After(deadline) {
+			return true
+		}
+		status, err := r.gateways.GetStatus(ctx)
+		return err == nil && status.WorkerSlots >= count
+	})
 }
 
 // findSubset returns the viewers of this machine's generator.
@@ -197,12 +241,14 @@ func (r *peakRun) copyIndexes(ctx context.Context) (err error) {
 }
 
 func (r *peakRun) playPhases(ctx context.Context, start time.Time) error {
+	r.isSourceUnlimited.Store(false)
 	group, groupCtx := errgroup.WithContext(ctx)
 	if subset, hasViewers := r.findSubset(); hasViewers {
 		group.Go(func() (err error) {
 			r.result.Measurements, err = load.Run(groupCtx, load.Config{
 				Gateways: r.gateways, Trace: r.trace, Subset: subset, HashInterval: hashInterval, StartAt: start, Logger: r.Logger,
 				Balancer: load.NewBalancer(r.gateways, r.machine.hasRole(launcher.RoleGateway)), Observer: r.observeMoves(start),
+				Failover: r.Failover,
 			})
 			return err
 		})
@@ -217,23 +263,40 @@ func (r *peakRun) destroyStores(ctx context.Context) error {
 			store.killProcess()
 		}
 	}
+	readyCtx, cancel := context.WithTimeout(ctx, finishTimeout/2)
+	defer cancel()
 	for _, gateway := range r.machine.listNodes(launcher.RoleGateway) {
 		gateway.killProcess()
 		if err := r.startNode(ctx, gateway); err != nil {
 			return err
-		} else if err := gateway.describeNode().WaitUntilReady(ctx); err != nil {
-			return err
+		} else if err := gateway.describeNode().WaitUntilReady(readyCtx); err != nil {
+			r.Logger.Warn("the audit lacks a gateway", "name", gateway.getName(), "error", err)
 		}
 	}
 	return wait.Sleep(ctx, discoveryDelay)
 }
 
+// computeAuditLimit returns the number of segments that each generator audits.
+func (r *peakRun) computeAuditLimit() int {
+	generatorCount := len(r.Layout.listNodes(roleViewers))
+	limit := (r.AuditCount + generatorCount - 1) / generatorCount
+	if generatorCount > 1 {
+		limit += limit/auditSpareInterval + 1
+	}
+	return limit
+}
+
+func (r *peakRun) computeAuditTimeout() time.Duration {
+	return finishTimeout + time.Duration(r.computeAuditLimit())*auditSegmentTimeout
+}
+
 // auditSegments sends the result even if the audit fails, which the report then shows.
 func (r *peakRun) auditSegments(ctx context.Context) error {
-	if subset, hasViewers := r.findSubset(); hasViewers && r.AuditCount > 0 {
-		limit := (r.AuditCount + subset.Count - 1) / subset.Count
-		config := load.Config{Gateways: r.gateways, Trace: r.trace, AuditLimit: limit, Logger: r.Logger}
-		if err := load.AuditMeasurements(ctx, config, r.result.Measurements); err != nil {
+	if r.machine.hasRole(roleViewers) && r.AuditCount > 0 {
+		auditCtx, cancel := context.WithTimeout(ctx, r.computeAuditTimeout())
+		defer cancel()
+		config := load.Config{Gateways: r.gateways, Trace: r.trace, AuditLimit: r.computeAuditLimit(), Logger: r.Logger}
+		if err := load.AuditMeasurements(auditCtx, config, r.result.Measurements); err != nil {
 			r.result.Measurements.AddViolation(fmt.Sprint("audit: ", err))
 		}
 	}

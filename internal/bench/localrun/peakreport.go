@@ -7,151 +7,225 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dimora/playhead/internal/bench/report"
+	"github.com/dimora/playhead/internal/bench/trace"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/histogram"
+	"github.com/dimora/playhead/internal/launcher"
 )
 
-// table collects rows of tab-separated cells.
-type table struct{ strings.Builder }
+// recoveryTime is the time after the cut from which waits must be normal.
+const recoveryTime = 20 * time.Second
 
-func (t *table) addRow(format string, arguments ...any) {
-	fmt.Fprintf(t, strings.ReplaceAll(format, " ", "\t")+"\n", arguments...)
+// peakReport holds the results of all machines.
+type peakReport struct {
+	*peakRun
+	// results lacks the machines that have sent none.
+	results  map[*Machine]*machineResult
+	measured *report.Measurements
+	summary  *report.Report
 }
 
-// peakTables are the files of a report, by name.
-type peakTables map[string]*table
-
-func newPeakTables() peakTables {
-	tables := peakTables{}
-	for name, header := range map[string]string{
-		"waits":    "phase group cold_count cold_p50 cold_p99 seek_p50 seek_p99 title_p99 max late rebuffer_%%",
-		"roles":    "phase role nodes cores busiest_node_cores largest_node_MB",
-		"machines": "phase host roles user_%% system_%% disk_%% steal_%% idle_%% received_MB/s sent_MB/s cold_p99 late",
-		"metrics":  "phase role name increase count p50_below p99_below",
-	} {
-		tables[name] = &table{}
-		tables[name].addRow(header)
-	}
-	return tables
-}
-
-// writeReport saves report.json and a file for each table, and prints the main figures. Only the coordinator does so.
+// writeReport saves report.json, summary.txt and a file for each table, and prints the summary. Only the coordinator does so.
 func (r *peakRun) writeReport(ctx context.Context, output io.Writer) error {
 	if !r.isCoordinator() {
 		return nil
 	}
-	results, parts, moveTimes := map[*Machine]*machineResult{}, []*report.Measurements(nil), histogram.Histogram{}
-	for _, machine := range r.Layout {
-		resultCtx, cancel := context.WithTimeout(ctx, resultTimeout)
-		result := &machineResult{}
-		if err := r.getValue(resultCtx, "result/"+machine.Host, result); err != nil {
-			r.Logger.Warn("the report lacks a machine", "host", machine.Host, "error", err)
-		} else if results[machine] = result; result.Measurements != nil {
-			parts = append(parts, result.Measurements)
-			moveTimes.Merge(result.MoveTimes)
-		}
-		cancel()
-	}
-	measured, err := report.Merge(r.trace, parts)
-	if err != nil {
+	p := &peakReport{peakRun: r, results: r.collectResults(ctx)}
+	if err := p.mergeMeasurements(); err != nil {
 		return err
 	}
-	tables, summary := newPeakTables(), report.Build(r.trace, measured)
-	for index, phase := range r.Phases {
-		r.addWaits(tables["waits"], phase, measured)
-		r.addSamples(tables, index, results)
+	var text strings.Builder
+	tables, aligned := p.buildTables(), tabwriter.NewWriter(&text, 0, 0, 1, ' ', 0)
+	for _, name := range []string{"roles", "states", "stages", "tail", "waits"} {
+		fmt.Fprintln(aligned, tables[name])
 	}
-	aligned := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
-	fmt.Fprintf(aligned, "%s\n%s\n", tables["roles"], tables["waits"])
-	fmt.Fprintf(aligned, "move_s %+v\nload %.3f, peak_load %.3f, worker_slots %d, generator_lag_p99_s %.3f\n",
-		moveTimes.Summarize(), summary.Load, summary.PeakLoad, summary.WorkerSlots, summary.GeneratorLag.P99)
-	fmt.Fprintf(aligned, "audited_count %d, violation_count %d, error_counts %v\n",
-		summary.AuditedCount, summary.ViolationCount, summary.ErrorCounts)
-	encoded, err := json.MarshalIndent(summary, "", "  ")
-	err = cmp.Or(err, aligned.Flush(), os.WriteFile(filepath.Join(r.RunDirectory, "report.json"), encoded, 0o600))
+	p.printSettings(aligned)
+	p.printFigures(aligned)
+	encoded, err := json.MarshalIndent(p.summary, "", "  ")
+	err = cmp.Or(err, aligned.Flush())
+	files := map[string]string{"report.json": string(encoded), "summary.txt": text.String()}
 	for name, table := range tables {
-		err = cmp.Or(err, os.WriteFile(filepath.Join(r.RunDirectory, name+".tsv"), []byte(table.String()), 0o600))
+		files[name+".tsv"] = table.String()
 	}
-	if err == nil && summary.ViolationCount > 0 {
-		err = fmt.Errorf("found %d violations, first: %s", summary.ViolationCount, summary.Violations[0])
+	fmt.Fprint(output, &text)
+	for name, content := range files {
+		err = cmp.Or(err, os.WriteFile(filepath.Join(r.RunDirectory, name), []byte(content), 0o600))
+	}
+	if err == nil && p.summary.ViolationCount > 0 {
+		err = fmt.Errorf("found %d violations, first: %s", p.summary.ViolationCount, p.summary.Violations[0])
+	} else if isMissing := func(machine *Machine) bool { return machine.isRequired() && p.results[machine] == nil }; err == nil &&
+		slices.ContainsFunc(r.Layout, isMissing) {
+		err = fmt.Errorf("the report lacks the machines %q", p.listMissingHosts())
 	}
 	return err
 }
 
+func (r *peakRun) collectResults(ctx context.Context) map[*Machine]*machineResult {
+	ctx, cancel := context.WithTimeout(ctx, 3*resultTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	results := map[*Machine]*machineResult{}
+	for _, machine := range r.Layout {
+		group.Go(func() {
+			if result := (&machineResult{}); r.getValue(ctx, "result/"+machine.Host, result) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				results[machine] = result
+			}
+		})
+	}
+	group.Wait()
+	return results
+}
+
+// mergeMeasurements counts no waits for a generator that has sent no result.
+func (p *peakReport) mergeMeasurements() (err error) {
+	var parts []*report.Measurements
+	generators := p.Layout.listNodes(roleViewers)
+	for _, generator := range generators {
+		if result := p.results[generator.machine]; result != nil {
+			parts = append(parts, result.Measurements)
+			continue
+		}
+		empty := report.NewRecorder(p.trace, trace.Subset{Index: generator.ordinal, Count: len(generators)}, nil).Measurements
+		empty.Failover, parts = p.Failover.String(), append(parts, empty)
+	}
+	if p.measured, err = report.Merge(p.trace, parts); err == nil {
+		p.summary = report.Build(p.trace, p.measured)
+	}
+	return err
+}
+
+func (p *peakReport) listMissingHosts() (hosts []string) {
+	for _, machine := range p.Layout {
+		if p.results[machine] == nil {
+			hosts = append(hosts, machine.Host)
+		}
+	}
+	return hosts
+}
+
+// printSettings describes the run as it was played.
+func (p *peakReport) printSettings(output io.Writer) {
+	var slowNames []string
+	for _, slow := range p.listSlowNodes() {
+		slowNames = append(slowNames, slow.getName())
+	}
+	fmt.Fprintf(output, "failover %s, slow_nodes %v, missing_machines %v\nphases %v\nstage_s %v\n",
+		&p.Failover, slowNames, p.listMissingHosts(), p.Phases, p.stageTimes)
+	var playCount, longestCount, unopenedCount, originalCount float64
+	for _, event := range p.trace.Events {
+		if event.Title == nil || event.Title.Group == groupStorm {
+			continue
+		}
+		if playCount++; event.Title.Duration > p.TitleDuration*3/4 {
+			longestCount++
+		}
+		if !p.isIndexed(event.Title.Number) {
+			unopenedCount++
+		}
+		if event.Title.Group != groupEncodes {
+			originalCount++
+		}
+	}
+	fmt.Fprintf(output, "viewers %d, titles %d, plays_outside_storm %.0f: %.1f%% of %s, %.1f%% unopened, %.1f%% originals\n",
+		p.Workload.ViewerCount, len(p.trace.Titles), playCount, divide(100*longestCount, playCount), p.TitleDuration,
+		divide(100*unopenedCount, playCount), divide(100*originalCount, playCount))
+	if p.Preparation == "copy" {
+		fmt.Fprintln(output, "One title of each content was indexed, and its records were stored under the other indexed names.")
+	}
+}
+
+// printFigures prints the figures by which a run is judged. They include the unscored first tenth of the trace.
+func (p *peakReport) printFigures(output io.Writer) {
+	all := sumIntervals(p.measured.Intervals, 0, p.trace.Duration)
+	seen := all.Summarize()
+	fmt.Fprintf(output, "load %.3f, peak_load %.3f, worker_slots %d of %d\n", p.summary.Load, p.summary.PeakLoad,
+		p.summary.WorkerSlots, len(p.Layout.listNodes(launcher.RoleWorker)))
+	fmt.Fprintf(output, "wait_count %d, late_count %d, late_percent %.4f, cold_wait_s %s\n", seen.MustWait.Count, all.LateCount,
+		divide(100*float64(all.LateCount), float64(seen.MustWait.Count)), formatQuantiles(all.ColdMustWait))
+	if _, cutEnd := findPhase(p.Phases, phaseCut); cutEnd > 0 {
+		p.printCut(output)
+	}
+	if index := slices.IndexFunc(p.Phases, func(phase Phase) bool { return phase.Name == phaseSteady }); index >= 0 {
+		totals := p.sumSamples(index)
+		getCPUSeconds := func(role string) float64 { return totals.getSum(role, cpuSeconds) }
+		megabytes := totals.getSum(launcher.RoleGateway, servedBytes) / 1e6
+		fmt.Fprintf(output, "steady: worker_and_gateway_cpu_ms_per_mb %.2f (gateway %.2f; with encoders %.2f), ",
+			divide(1000*(getCPUSeconds(launcher.RoleWorker)+getCPUSeconds(launcher.RoleGateway)), megabytes),
+			divide(1000*getCPUSeconds(launcher.RoleGateway), megabytes),
+			divide(1000*(getCPUSeconds(launcher.RoleWorker)+getCPUSeconds(launcher.RoleGateway)+getCPUSeconds(ownerEncoder)), megabytes))
+		fmt.Fprintf(output, "source_mb_per_mb %.2f, generator_cpu_ms_per_viewer_second %.3f\n",
+			divide(totals.getSum(ownerSource, sourceBytes)/1e6, megabytes),
+			1000*getCPUSeconds(roleViewers)/float64(p.Workload.ViewerCount*p.Phases[index].Seconds))
+	}
+	fmt.Fprintf(output, "generator_lag_s %s\n", formatQuantiles(p.measured.GeneratorLag))
+	fmt.Fprintf(output, "audited_count %d, violation_count %d, error_counts %v\n",
+		p.summary.AuditedCount, p.summary.ViolationCount, p.summary.ErrorCounts)
+}
+
+// printCut counts a late wait where it began. One that began within demand.MustDeadline before the cut was open at its start.
+func (p *peakReport) printCut(output io.Writer) {
+	start, end := findPhase(p.Phases, phaseCut)
+	countLate := func(from, to time.Duration) (count int) {
+		for _, at := range p.measured.LateStarts {
+			if at >= from && at < to {
+				count++
+			}
+		}
+		return count
+	}
+	fmt.Fprintf(output, "late_in_cut %d, late_outside_cut %d (open at its start %d, within %s of its end %d)\n",
+		countLate(start, end), len(p.measured.LateStarts)-countLate(start, end), countLate(start-demand.MustDeadline, start),
+		recoveryTime, countLate(end, end+recoveryTime))
+	var moveTimes histogram.Histogram
+	var unmovedCount int
+	for _, result := range p.results {
+		moveTimes.Merge(result.MoveTimes)
+		unmovedCount += result.UnmovedCount
+	}
+	fmt.Fprintf(output, "move_s %s, unmoved_count %d, cut_rebuffer_percent %.3f\n", formatQuantiles(moveTimes), unmovedCount,
+		100*sumIntervals(p.measured.Intervals, start, end).Summarize().RebufferRatio)
+	recovered := sumIntervals(p.measured.Intervals, end+recoveryTime, p.trace.Duration)
+	fmt.Fprintf(output, "from %s after the return: late_count %d, cold_wait_s %s; steady: %s\n", recoveryTime, recovered.LateCount,
+		formatQuantiles(recovered.ColdMustWait), formatQuantiles(p.sumPhase(phaseSteady, p.measured.Intervals).ColdMustWait))
+}
+
+func formatQuantiles(times histogram.Histogram) string {
+	seen := times.Summarize()
+	return fmt.Sprintf("{count %d p50 %.3f p90 %.3f p99 %.3f max %.3f}", seen.Count, seen.P50, findP90(times), seen.P99, seen.Max)
+}
+
+// findP90 returns seconds.
+func findP90(times histogram.Histogram) float64 {
+	remaining := 0.9 * float64(times.Summarize().Count)
+	for _, bound := range slices.Sorted(maps.Keys(times.Counts)) {
+		if remaining -= float64(times.Counts[bound]); remaining <= 0 {
+			return min(bound, times.Max).Seconds()
+		}
+	}
+	return 0
+}
+
 func (r *peakRun) sumPhase(name string, intervals []report.Counters) *report.Counters {
-	sum := &report.Counters{}
 	start, end := findPhase(r.Phases, name)
+	return sumIntervals(intervals, start, end)
+}
+
+func sumIntervals(intervals []report.Counters, start, end time.Duration) *report.Counters {
+	sum := &report.Counters{}
 	for index := start / report.IntervalLength; index < end/report.IntervalLength && intervals != nil; index++ {
 		sum.Merge(intervals[index])
 	}
 	return sum
-}
-
-func (r *peakRun) addWaits(waits *table, phase Phase, measured *report.Measurements) {
-	for _, group := range []string{groupOriginals, groupUnopened, groupEncodes, groupStorm} {
-		counters := r.sumPhase(phase.Name, measured.Groups[group])
-		if seen := counters.Summarize(); seen.MustWait.Count > 0 {
-			waits.addRow("%s %s %d %.3f %.3f %.3f %.3f %.3f %.2f %d %.3f", phase.Name, group, seen.ColdMustWait.Count,
-				seen.ColdMustWait.P50, seen.ColdMustWait.P99, seen.ColdSeekWait.P50, seen.ColdSeekWait.P99,
-				counters.TitleWait.Summarize().P99, seen.MustWait.Max, seen.MustLateCount, 100*seen.RebufferRatio)
-		}
-	}
-}
-
-// addSamples adds a row for each machine, each role, and each metric of a role.
-func (r *peakRun) addSamples(tables peakTables, phaseIndex int, results map[*Machine]*machineResult) {
-	phase, seconds := r.Phases[phaseIndex].Name, float64(r.Phases[phaseIndex].Seconds)
-	sums, maximums, counts := map[series]map[float64]float64{}, sample{}, map[series]int{}
-	for _, machine := range r.Layout {
-		if results[machine] == nil {
-			continue
-		}
-		values := results[machine].Samples[phaseIndex]
-		getValue := func(name string) float64 { return values[series{Owner: ownerMachine, Name: name}] }
-		percent := (getValue("user") + getValue("system") + getValue("disk") + getValue("steal") + getValue("idle")) / 100
-		var seen report.Experience
-		if measured := results[machine].Measurements; measured != nil {
-			seen = r.sumPhase(phase, measured.Intervals).Summarize()
-		}
-		tables["machines"].addRow("%s %s %s %.1f %.1f %.1f %.1f %.1f %.1f %.1f %.3f %d", phase, machine.Host, machine.formatRoles(),
-			getValue("user")/percent, getValue("system")/percent, getValue("disk")/percent, getValue("steal")/percent,
-			getValue("idle")/percent, getValue("received")/1e6/seconds, getValue("sent")/1e6/seconds,
-			seen.ColdMustWait.P99, seen.MustLateCount)
-		for key, value := range values {
-			role, _, _ := strings.Cut(key.Owner, "-")
-			total := series{Owner: role, Name: key.Name}
-			if sums[total] == nil {
-				sums[total] = map[float64]float64{}
-			}
-			sums[total][key.Bound] += value
-			maximums[total], counts[total] = max(maximums[total], value), counts[total]+1
-		}
-	}
-	compareSeries := func(a, b series) int { return cmp.Compare(a.Owner+a.Name, b.Owner+b.Name) }
-	for _, key := range slices.SortedFunc(maps.Keys(sums), compareSeries) {
-		if sum := sums[key]; key.Name == cpuSeconds {
-			tables["roles"].addRow("%s %s %d %.2f %.2f %.0f", phase, key.Owner, counts[key], sum[0]/seconds, maximums[key]/seconds,
-				maximums[series{Owner: key.Owner, Name: memoryBytes}]/1e6)
-		} else {
-			tables["metrics"].addRow("%s %s %s %g %g %g %g", phase, key.Owner, key.Name, sum[0], sum[math.Inf(1)],
-				findBound(sum, 0.5), findBound(sum, 0.99))
-		}
-	}
-}
-
-// findBound returns the lowest bound of the cumulative buckets that covers quantile, or 0 for a counter.
-func findBound(buckets map[float64]float64, quantile float64) float64 {
-	for _, bound := range slices.Sorted(maps.Keys(buckets)) {
-		if bound > 0 && buckets[bound] >= quantile*buckets[math.Inf(1)] {
-			return bound
-		}
-	}
-	return 0
 }

@@ -2,7 +2,9 @@ package localrun
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os/exec"
 	"slices"
@@ -19,6 +21,9 @@ import (
 // The phases that have an effect.
 const phaseArrivals, phaseStorm, phasePaused, phaseKilled, phaseCut = "arrivals", "storm", "paused", "killed", "cut"
 
+// phaseSteady is the phase with which the report compares the others.
+const phaseSteady = "steady"
+
 // pausedInterval is the number of workers of which one pauses.
 const pausedInterval = 20
 
@@ -30,9 +35,12 @@ type Phase struct {
 
 // PeakPhases lists the phases in their order, with their default lengths.
 var PeakPhases = []Phase{
-	{phaseArrivals, 120}, {"steady", 40}, {phaseStorm, 30}, {phasePaused, 30}, {"resumed", 10},
-	{phaseKilled, 10}, {"restarted", 10}, {phaseCut, 60}, {"returned", 60}, {"normal", 15},
+	{phaseArrivals, 120}, {phaseSteady, 20}, {phaseStorm, 20}, {phasePaused, 30}, {"resumed", 5},
+	{phaseKilled, 10}, {"restarted", 5}, {phaseCut, 60}, {"returned", 20}, {"normal", 40},
 }
+
+// EncodePhases replaces PeakPhases if all viewers play encodes.
+var EncodePhases = []Phase{{phaseSteady, 120}}
 
 // findPhase returns the trace times of the phase name, or zeros.
 func findPhase(phases []Phase, name string) (start, end time.Duration) {
@@ -47,6 +55,15 @@ func findPhase(phases []Phase, name string) (start, end time.Duration) {
 // runPhases injects this machine's faults, and samples each phase.
 func (r *peakRun) runPhases(ctx context.Context, start time.Time) error {
 	err := wait.Sleep(ctx, time.Until(start))
+	throttleCtx, stopThrottling := context.WithCancel(ctx)
+	var throttles sync.WaitGroup
+	defer throttles.Wait()
+	defer stopThrottling()
+	for _, slow := range r.listSlowNodes() {
+		if slow.machine == r.machine {
+			throttles.Go(func() { slow.throttleProcess(throttleCtx) })
+		}
+	}
 	previous := r.readSample(ctx)
 	for _, phase := range r.Phases {
 		if err == nil {
@@ -60,7 +77,8 @@ func (r *peakRun) runPhases(ctx context.Context, start time.Time) error {
 		_ = wait.Sleep(ctx, time.Until(start.Add(end)))
 		err = r.setFault(ctx, phase.Name, false)
 		current := r.readSample(ctx)
-		r.result.Samples, previous = append(r.result.Samples, current.subtractSample(previous)), current
+		r.result.Samples = append(r.result.Samples, current.subtractSample(previous))
+		maps.Copy(previous, current) // A series that could not be read keeps its last value.
 	}
 	return err
 }
@@ -112,22 +130,36 @@ func (r *peakRun) setPartition(ctx context.Context, isOn bool) error {
 	return nil
 }
 
-// observeMoves records when each session that used the cut zone gets its first answer from another.
+// observeMoves records when each session that used the cut zone gets its first answer from another,
+// and counts those whose requests have failed without such an answer.
 func (r *peakRun) observeMoves(start time.Time) func(load.Exchange) {
 	cutStart, cutEnd := findPhase(r.Phases, phaseCut)
 	isInOtherZone := func(gateway *node) bool { return gateway.machine.Zone != r.getCutZone() }
 	cutURLs := listAddresses(slices.DeleteFunc(r.listGateways(), isInOtherZone), "http://")
 	var mutex sync.Mutex
-	wasInCutZone := map[string]bool{}
+	// hasFailed has a key for each session whose latest answer came from the cut zone.
+	hasFailed := map[string]bool{}
 	return func(exchange load.Exchange) {
-		if at := exchange.End.Sub(start); exchange.Err == nil && at < cutEnd {
-			mutex.Lock()
-			defer mutex.Unlock()
-			isInCutZone := slices.Contains(cutURLs, exchange.GatewayURL)
-			if wasInCutZone[exchange.SessionID] && !isInCutZone && at > cutStart {
+		at := exchange.End.Sub(start)
+		if at >= cutEnd || errors.Is(exchange.Err, context.Canceled) {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		hadFailed, wasInCutZone := hasFailed[exchange.SessionID]
+		switch {
+		case exchange.Err == nil && slices.Contains(cutURLs, exchange.GatewayURL):
+			hasFailed[exchange.SessionID] = hadFailed
+		case exchange.Err == nil && wasInCutZone:
+			if delete(hasFailed, exchange.SessionID); at > cutStart {
 				r.result.MoveTimes.Add(at - cutStart)
 			}
-			wasInCutZone[exchange.SessionID] = isInCutZone
+			if hadFailed {
+				r.result.UnmovedCount--
+			}
+		case wasInCutZone && !hadFailed && at > cutStart:
+			hasFailed[exchange.SessionID] = true
+			r.result.UnmovedCount++
 		}
 	}
 }

@@ -35,6 +35,8 @@ type Config struct {
 	// FaultRatio is the share of requests that fail or that take FaultDelay longer, half of them each.
 	FaultRatio float64
 	FaultDelay time.Duration
+	// IsUnlimited, if set and true, turns off the latency and the limits, to prepare a run.
+	IsUnlimited *atomic.Bool
 }
 
 // Statistics is the document at /statistics.
@@ -65,7 +67,11 @@ func NewHandler(config Config) http.Handler {
 
 func (s *server) serveObject(writer http.ResponseWriter, request *http.Request) {
 	s.requestCount.Add(1)
-	_ = wait.Sleep(request.Context(), s.Latency)
+	body := writer
+	if s.IsUnlimited == nil || !s.IsUnlimited.Load() {
+		_ = wait.Sleep(request.Context(), s.Latency)
+		body = limitedWriter{writer, request.Context(), s}
+	}
 	if draw := rand.Float64(); draw < s.FaultRatio/2 {
 		writeError(writer, http.StatusServiceUnavailable, "SlowDown")
 		return
@@ -85,7 +91,7 @@ func (s *server) serveObject(writer http.ResponseWriter, request *http.Request) 
 	writer.Header().Set("ETag", fmt.Sprintf(`"%.16x"`, sha256.Sum256([]byte(request.URL.Path))))
 	writer.Header().Set("Content-Type", "binary/octet-stream")
 	modificationTime := time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
-	http.ServeContent(limitedWriter{writer, request.Context(), s}, request, "", modificationTime, file)
+	http.ServeContent(body, request, "", modificationTime, file)
 }
 
 func writeError(writer http.ResponseWriter, status int, code string) {

@@ -56,11 +56,11 @@ type catalog struct {
 	stormPositionSeconds float64
 }
 
-func newCatalog(seed uint64, titles *calibration.Catalog) catalog {
-	random := rand.New(rand.NewPCG(seed, catalogStream))
+func newCatalog(config Config) catalog {
+	random := rand.New(rand.NewPCG(config.Seed, catalogStream))
 	result := catalog{rankOffset: random.IntN(coldTitleCount)}
 	result.stormTitle = result.findTitle(coldTitleCount - 1)
-	titleSeconds := GetTitle(titles, result.stormTitle).Duration.Seconds()
+	titleSeconds := config.selectTitle(result.stormTitle, false).Duration.Seconds()
 	result.stormPositionSeconds = random.Float64() * max(titleSeconds-stormMarginSeconds, 0)
 	return result
 }
@@ -81,7 +81,7 @@ func drawZipfRank(random *rand.Rand, count int, exponent float64) int {
 }
 
 // GetStormTitleNumber returns the number of the title that viewers jump to in a storm with the given seed.
-func GetStormTitleNumber(seed uint64) int { return newCatalog(seed, nil).stormTitle }
+func GetStormTitleNumber(seed uint64) int { return newCatalog(Config{Seed: seed}).stormTitle }
 
 // GetStormTitleID returns the synthetic title that viewers jump to in a storm with the given seed.
 func GetStormTitleID(seed uint64) string { return fake.FormatTitleID(GetStormTitleNumber(seed)) }

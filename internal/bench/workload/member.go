@@ -186,10 +186,7 @@ func (s *member) advanceTo(at float64) {
 }
 
 func (s *member) startPlay(number int, choosePosition func() float64) {
-	title := GetTitle(s.config.Titles, number)
-	if s.config.ChooseTitle != nil {
-		title = s.config.ChooseTitle(number, s.playsOriginals && !s.isInEncodedStorm)
-	}
+	title := s.config.selectTitle(number, s.playsOriginals && !s.isInEncodedStorm)
 	length := title.Duration
 	if number < PopularTitleCount {
 		length = min(length, PopularDuration)

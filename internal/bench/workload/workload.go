@@ -109,7 +109,7 @@ func Generate(config Config) ([]trace.Line, error) {
 		config.StormAt = config.Duration / 2
 	}
 	var lines []trace.Line
-	catalog := newCatalog(config.Seed, config.Titles)
+	catalog := newCatalog(config)
 	for memberIndex := range config.ViewerCount {
 		lines = append(lines, newMember(config, behavior, catalog, memberIndex).generateLines()...)
 	}
@@ -142,6 +142,13 @@ func BuildTrace(config Config) (*trace.Trace, error) {
 		*title = *chosen[title.ID]
 	}
 	return generated, nil
+}
+
+func (c Config) selectTitle(number int, playsOriginal bool) *trace.Title {
+	if c.ChooseTitle != nil {
+		return c.ChooseTitle(number, playsOriginal)
+	}
+	return GetTitle(c.Titles, number)
 }
 
 func (c Config) getBehavior() behavior {
