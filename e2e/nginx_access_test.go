@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/gateway/longpoll"
 	"github.com/dimora/playhead/internal/knownbug"
 )
 
@@ -64,6 +65,24 @@ func TestNginxKeepsNoPlaintextOfATitleThatWasEncryptedLater(t *testing.T) {
 		symptom = fmt.Errorf("the cache of nginx has %d files, expected 0", len(cachedFiles))
 	}
 	knownbug.Expect(t, symptom)
+}
+
+func TestNginxCachesASegmentThatWasHeld(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "nginx")
+	gateway := httptest.NewServer(longpoll.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Set("Playhead-Storage", "disk"); strings.HasPrefix(request.Header.Get("Playhead-Proxy"), "forward") &&
+			strings.HasSuffix(request.URL.Path, ".m4s") {
+			time.Sleep(time.Second)
+		}
+	})))
+	defer gateway.Close()
+	proxy := startNginx(t, []string{gateway.URL, gateway.URL})
+	for _, cacheStatus := range []string{"MISS", "HIT"} {
+		header := sendRequest(t, http.MethodGet, proxy.baseURL+"/v1/titles/film.mp4/1/360p/0.m4s", nil).Header
+		require.Equal(t, cacheStatus, header.Get("X-Cache-Status"))
+		require.Empty(t, header["Vary"])
+	}
 }
 
 func TestDocumentedPathPrefixLogsNoToken(t *testing.T) {

@@ -88,6 +88,7 @@ func TestRequestsLeaveAGatewayWithoutASchedulerOnlyIfAnotherMayServeThem(t *test
 				require.Equal(h, http.StatusGatewayTimeout, response.Code)
 				require.Equal(h, lastResortLocation, response.Header().Get("X-Accel-Redirect"))
 				require.Empty(h, response.Header().Get("Cache-Control"), "nginx copies it to the final response")
+				require.NotContains(h, response.Header()["Vary"], "*", "nginx would not cache the next gateway's response")
 			}
 			require.Equal(h, 200, h.sendGet(readyURL, proxyHeader, "forward").Code)
 			body := waitForDirect().Body.String()

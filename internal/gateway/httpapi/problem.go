@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/gateway/longpoll"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/gateway/storeview"
@@ -102,7 +101,9 @@ func (s *server) writeProblem(writer http.ResponseWriter, request *http.Request,
 	if isIsolated && request.Header[proxyHeader] != nil {
 		status = http.StatusGatewayTimeout // nginx chooses whether to try another gateway by the status alone.
 		if isPartialIsolation(err) && request.Header.Get(proxyHeader) == proxyForwardWithFailover {
-			longpoll.SetRedirect(header, lastResortLocation) // nginx follows it only if no gateway is left to try.
+			header.Set("X-Accel-Redirect", lastResortLocation) // nginx follows it only if no gateway is left to try.
+			// nginx would add this header to the response of that location. After "Vary: *" it would not cache the next gateway's.
+			header.Del("Cache-Control")
 		}
 	}
 	header.Set("Content-Type", "application/problem+json")

@@ -106,13 +106,13 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.Count(value, "+")+1 < maxPollCount && h.limiter.Allow() {
 		location = pollLocation
 	}
-	SetRedirect(writer.Header(), location)
+	setRedirect(writer.Header(), location)
 	writer.WriteHeader(http.StatusServiceUnavailable)
 }
 
-// SetRedirect makes nginx repeat the request at location. nginx would add a Cache-Control header to the response of that
+// setRedirect makes nginx repeat the request at location. nginx would add a Cache-Control header to the response of that
 // location, so "Vary: *" keeps the redirect out of other caches instead.
-func SetRedirect(header http.Header, location string) {
+func setRedirect(header http.Header, location string) {
 	header.Set("X-Accel-Redirect", location)
 	header.Set("Vary", "*")
 	header.Del("Cache-Control")
@@ -147,7 +147,7 @@ func (h *Handler) waitForResponse(ctx context.Context, key requestKey, suffix st
 	if time.Since(current.startTime) >= longWaitAge {
 		location = longWaitLocation
 	}
-	SetRedirect(header, location)
+	setRedirect(header, location)
 	return http.StatusServiceUnavailable
 }
 
