@@ -413,6 +413,8 @@ type ListTitlesResponse struct {
 	DurationNs int64 `protobuf:"varint,5,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
 	// The directories that the scan could not read, or found empty. The caller lists them itself. The root is empty.
 	Gaps [][]byte `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The receiver runs with --manifests.
+	HasSeparateManifests bool `protobuf:"varint,11,opt,name=has_separate_manifests,json=hasSeparateManifests,proto3" json:"has_separate_manifests,omitempty"`
 	// Each later response is one block.
 	Names         []byte `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
 	FoldedNames   []byte `protobuf:"bytes,7,opt,name=folded_names,json=foldedNames,proto3" json:"folded_names,omitempty"`
@@ -494,6 +496,13 @@ func (x *ListTitlesResponse) GetGaps() [][]byte {
 	return nil
 }
 
+func (x *ListTitlesResponse) GetHasSeparateManifests() bool {
+	if x != nil {
+		return x.HasSeparateManifests
+	}
+	return false
+}
+
 func (x *ListTitlesResponse) GetNames() []byte {
 	if x != nil {
 		return x.Names
@@ -555,7 +564,7 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\r_own_delay_ms\"D\n" +
 	"\x11ListTitlesRequest\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xad\x02\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe3\x02\n" +
 	"\x12ListTitlesResponse\x12\x1f\n" +
 	"\vis_scanning\x18\x01 \x01(\bR\n" +
 	"isScanning\x12\x1d\n" +
@@ -566,7 +575,8 @@ const file_gatewaypb_cache_proto_rawDesc = "" +
 	"\vduration_ns\x18\x05 \x01(\x03R\n" +
 	"durationNs\x12\x12\n" +
 	"\x04gaps\x18\n" +
-	" \x03(\fR\x04gaps\x12\x14\n" +
+	" \x03(\fR\x04gaps\x124\n" +
+	"\x16has_separate_manifests\x18\v \x01(\bR\x14hasSeparateManifests\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\fR\x05names\x12!\n" +
 	"\ffolded_names\x18\a \x01(\fR\vfoldedNames\x12\"\n" +
 	"\rlast_sort_key\x18\b \x01(\fR\vlastSortKey\x12\x16\n" +

@@ -38,6 +38,12 @@ type ThrottledCatalog interface {
 	HasHeadroom() bool
 }
 
+// OverlayCatalog is a Catalog that can have chunk manifests in a second location.
+type OverlayCatalog interface {
+	// HasSeparateManifests reports whether it has such a location.
+	HasSeparateManifests() bool
+}
+
 // ChunkInspector is a Catalog with titles that consist of several objects.
 type ChunkInspector interface {
 	// FindEndChunks returns the object names of the first and the last chunk of a title, or none if it is one object.

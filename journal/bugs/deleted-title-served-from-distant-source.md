@@ -13,6 +13,7 @@
   only move the threshold. Counting any title's answers would make one hung mount wait for the whole timeout.
 - **Cost:** the first request for an idle title waits for its whole look-up. A healthy title takes one to three requests.
 - **Left:** a source that refuses or ignores the look-up cannot show a deletion. That includes throttling, and the first look-ups
-  after a gateway's start if each request takes over 1 s.
+  after a gateway's start if each request takes over 1 s, or if they are queued for that long. Refusing instead would withdraw all ready
+  segments in an outage (`TestDeletedTitleIsRefusedWhileTheSourceThrottles`).
 - **Tests:** `TestIdleTitleThatWasDeletedFromADistantSourceIsNotServed` and `TestDeletedChunks...` in internal/gateway/httpapi,
   `TestEachRequestThatTheSourceAnswersIsReported` in internal/source/objectstore.

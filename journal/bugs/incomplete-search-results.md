@@ -12,11 +12,12 @@
   - A first scan lists its failed directories again before it ends: in S3 until they answer, and on a disk for 10 s.
   - Later, only the failed directories are listed again, until the next whole scan.
   - The gaps are sent with the list. Each receiver lists them itself, so one gateway's fault costs the others only those directories.
+  - A gateway with `--manifests` takes no list from one without.
 - **Not chosen:** refusing to share a list with gaps. One disk that is gone for good would make every gateway scan everything, and the lister
   cannot tell an emptied directory from a mount point that it has never seen. Failing all searches while a disk hangs lets one disk stop the rest.
 - **Wrong guess:** that a failed scan's duration can set the next interval. It ends early, so a large source was then scanned about 15 times
   without a pause. A scan with failures now keeps the previous interval.
-- **Cost:** one check for each directory that lists nothing. `ListTitlesResponse` has a new field.
-- **Left:** the titles of a disk that no gateway could read since the start of all are missing from searches.
-  A lister without `--manifests` still shares a list without those titles.
+- **Cost:** one check for each directory that lists nothing. `ListTitlesResponse` has two new fields.
+- **Left:** the titles of a disk that no gateway could read since the start of all are missing from searches
+  (`TestSearchShowsThatNoGatewayHasReadADisk`). The API has no way to mark a page as incomplete.
 - **Tests:** gaps_test.go in internal/gateway/titleindex.

@@ -2,6 +2,7 @@ package titleindex
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/gatewaypb"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -163,4 +165,28 @@ func TestGatewayThatStartsInASourceOutageCopiesTheLastList(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		require.Equal(t, allNames, findAll(t, newCopyingIndex(t, catalog, lister), searchAll))
 	})
+}
+
+type overlayCatalog struct{ *faultyCatalog }
+
+func (overlayCatalog) HasSeparateManifests() bool { return true }
+
+func TestListerWithoutManifestsHidesNoTitleFromOtherGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lister := New(t.Context(), &memoryCatalog{names: allNames[:1], latency: time.Second}, 1<<20)
+		require.Equal(t, allNames, findAll(t, newCopyingIndex(t, overlayCatalog{newFaultyCatalog()}, lister), searchAll))
+	})
+}
+
+func TestSearchShowsThatNoGatewayHasReadADisk(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		catalog := newFaultyCatalog()
+		catalog.listingErrors.Store("lectures/", errUnavailable)
+		page, err := New(t.Context(), catalog, 1<<20).FindPage(t.Context(), Query{Text: "lectures", Limit: 1})
+		if err == nil && len(page.Titles) == 0 {
+			symptom = errors.New("the search succeeds without the title of the unavailable directory")
+		}
+	})
+	knownbug.Expect(t, symptom)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/api/gatewaypb"
+	"github.com/dimora/playhead/internal/source"
 )
 
 const (
@@ -58,7 +59,7 @@ func (i *Index) SendList(digest uint64, stream gatewaypb.CacheService_ListTitles
 	}
 	err = stream.Send(&gatewaypb.ListTitlesResponse{
 		Digest: finished.digest, AgeNs: int64(time.Since(finished.endedAt)), DurationNs: int64(finished.duration),
-		Gaps: encodeGaps(finished.gaps),
+		Gaps: encodeGaps(finished.gaps), HasSeparateManifests: i.hasSeparateManifests(),
 	})
 	for index := 0; index < len(finished.list) && finished.digest != digest && err == nil; index++ {
 		sent := finished.list[index]
@@ -67,6 +68,11 @@ func (i *Index) SendList(digest uint64, stream gatewaypb.CacheService_ListTitles
 		})
 	}
 	return err
+}
+
+func (i *Index) hasSeparateManifests() bool {
+	overlay, isOverlay := i.catalog.(source.OverlayCatalog)
+	return isOverlay && overlay.HasSeparateManifests()
 }
 
 func encodeGaps(sent gaps) (paths [][]byte) {
@@ -93,6 +99,8 @@ func (i *Index) copyList(current, previous *scan) (isComplete bool, _ error) {
 	if err != nil || summary.GetIsScanning() {
 		current.builder.setNameCount(int(summary.GetNameCount()))
 		return false, err
+	} else if i.hasSeparateManifests() && !summary.GetHasSeparateManifests() {
+		return false, errors.New("the list is that of a gateway without --manifests")
 	}
 	endedAt := time.Now().Add(-time.Duration(summary.GetAgeNs()))
 	if summary.GetDigest() != digest {

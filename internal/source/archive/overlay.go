@@ -33,3 +33,6 @@ func (o manifestOverlay) ReadHead(ctx context.Context, name string, maxBytes int
 	}
 	return object, head, err
 }
+
+// HasSeparateManifests implements source.OverlayCatalog.
+func (c *Catalog) HasSeparateManifests() bool { return c.manifests != nil }
