@@ -104,6 +104,10 @@ const (
 	PartitionEndsSnapshot       Name = "partition-ends-snapshot"
 	ResumeAssumesFastLink       Name = "resume-assumes-fast-link"
 	ResumeOpensCheckpoint       Name = "resume-opens-checkpoint"
+	BlankHalfContinues          Name = "blank-half-continues"
+	UnconfirmedNodeFillsDisk    Name = "unconfirmed-node-fills-disk"
+	RestoreReusesTerms          Name = "restore-reuses-terms"
+	AddedQuorumIgnoresRestore   Name = "added-quorum-ignores-restore"
 	RemovedNodeCopiesLog        Name = "removed-node-copies-log"
 	VoterIgnoresRefusals        Name = "voter-ignores-refusals"
 )

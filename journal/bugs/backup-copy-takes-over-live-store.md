@@ -25,3 +25,7 @@ member in `--peers`. A copy that is given the live `--peers` while its original 
 becomes the member.
 
 **Tests:** `TestCopyWithItsOwnPeersDoesNotContactTheLiveCluster`, `TestCopyWithTheLivePeersDoesNotDisplaceARunningMember`.
+
+**The takeover of a stopped member stays open.** The leader could refuse a directory at a new address whose commit index is below the one that the member last reported. That was not built:
+a member whose disk was restored onto a new machine sends the same messages, and must be able to catch up, since its shards may be needed. The evidence would also end with the leader's term.
+`TestCopyOfAStoppedMemberDoesNotTakeItsID` is expected to fail. It shows in the simulation that the copy acts as an old disk: nothing is lost, and the member returns once the copy has stopped.

@@ -20,7 +20,9 @@
 - **Rejected:** refusing every older epoch excludes nodes that only lag. Ignoring a client with an unknown epoch misses a second restore. The epochs alone, which were the first
   plan, leave the last two rows open: the planted bugs below show each.
 - **Cost:** protocol 2. A message grows by about 15 bytes, and 4 for each epoch. A client that has seen a rollback learns of it only once the store can commit.
-- **Left:** if the nodes that missed the restore are a quorum of a store that has grown since the backup, and have not removed the restored ones, both sides keep committing, in different epochs. This is from reading.
+- **Added nodes:** those of a later growth can be a quorum, which no majority refuses. They exit once a member that they rely on runs in a declared epoch without knowing them.
+  Without `--restored`, both sides keep committing, in different epochs: neither may end the other, since a copy beside the store sends the same messages.
 - **Tests:** `TestScenarioRunningNodeThatMissedARestoreExitsWithoutEffect`, `TestScenarioRestoredNodesRestartBesideANodeThatCannotHearThem`, `TestScenarioStartingNodeRejoinsANodeThatItsPollSkipped`,
-  and `TestClientsIgnoreARunningNodeThatMissedARestore`. The simulation reports the planted bugs `message-without-epochs`, `started-node-trusts-any-sender`,
-  `starting-node-trusts-any-sender` and `voter-ignores-refusals`.
+  `TestScenarioRunningNodesThatWereAddedAfterTheBackupExit` and `TestClientsIgnoreARunningNodeThatMissedARestore`. The simulation reports the planted bugs `message-without-epochs`, `started-node-trusts-any-sender`,
+  `starting-node-trusts-any-sender`, `voter-ignores-refusals` and `added-quorum-ignores-restore`.
+  `TestUndeclaredRestoreBesideAQuorumOfAddedNodesLeavesOneStore` is expected to fail.

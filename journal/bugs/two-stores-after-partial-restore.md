@@ -18,3 +18,5 @@ with `--restored` the live nodes exit at the first contact, and without it the c
 A backup inherits that mark, so the live nodes yield only to an epoch that they do not know.
 
 **Tests:** `TestOnlyADeclaredRestoreOfRemovedNodesStopsTheLiveStore`, `TestScenarioUndeclaredCopyOfRemovedNodesExits`.
+`TestBackupOfRemovedNodesCommitsNothingWhileTheStoreIsCutOff` is expected to fail. Only making every copied majority wait for `--restored` would pass it, which
+would stop each documented move of all directories, and each restore without the flag.

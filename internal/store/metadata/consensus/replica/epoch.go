@@ -14,6 +14,8 @@ import (
 // has seen the origin of every directory, and records a raftlog.Restore. Every message carries that record, so each node
 // has it before it leads or applies an entry. Until the leader's StartEpoch is applied, a node neither proposes nor serves.
 
+const minSkippedTerms = 1 << 20
+
 // NeedsEpoch reports whether this node knows of a restore for which it has applied no new epoch.
 func (r *Replica) NeedsEpoch() bool {
 	return r.writer.next.HardState.Restore.LastIndex > r.state.Epochs.RestoreIndex
@@ -88,6 +90,15 @@ func (c *recovery) detectRestore() {
 	if origin != storage.Original {
 		c.Logger.Warn("the data directories were restored or moved, so a new epoch starts, and titles get new URLs")
 		c.recordRestore(metadata.Commit, origin == storage.Restored)
+		c.skipTerms()
+	}
+}
+
+// skipTerms leaves out the terms that the undone history, or another restore of the backup, may have used.
+// Raft takes two entries with the same term and index for equal.
+func (c *recovery) skipTerms() {
+	if c.adoptHighestTerm(); !failpoint.IsActive(failpoint.RestoreReusesTerms) {
+		c.writer.next.HardState.Term += minSkippedTerms + c.Random.Uint64N(15*minSkippedTerms)
 	}
 }
 

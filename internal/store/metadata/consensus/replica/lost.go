@@ -84,21 +84,30 @@ func (c *recovery) getLoggedMembers() model.NodeSet {
 	return (c.state.GetMemberSet() | c.Storage.Log.GetMetadata().GetAddedNodes()) &^ c.state.RemovedNodes
 }
 
-// getNodesWithoutLog returns the members that may have acknowledged entries which the poll cannot find.
-// A node whose loss is committed has acknowledged nothing since.
-func (c *recovery) getNodesWithoutLog() model.NodeSet {
-	nodes := c.selectRepliers((*pollReply).GetIsBlank) | c.getAgreedLostNodes()&^c.state.LostNodes
+func (c *recovery) getBlankMembers() model.NodeSet {
+	nodes := c.selectRepliers((*pollReply).GetIsBlank)
 	if c.writer.next.HardState.IsBlank {
 		nodes |= model.NewNodeSet(c.ID)
 	}
 	return nodes & c.getLoggedMembers()
 }
 
+// getNodesWithoutLog returns the members that may have acknowledged entries which the poll cannot find.
+// A node whose loss is committed has acknowledged nothing since.
+func (c *recovery) getNodesWithoutLog() model.NodeSet {
+	return c.getBlankMembers() | c.getAgreedLostNodes()&^c.state.LostNodes&c.getLoggedMembers()
+}
+
 // isMajorityLost reports whether an entry may have been committed that no polled log holds. The
 // missing disks may only be unmounted, and publishing without them could create second versions.
+//
+// Half of an even number counts too. No entry is missing then, but a remount would hide more than f shards of each later segment.
 func (c *recovery) isMajorityLost() bool {
+	members := c.getLoggedMembers()
+	isHalfBlank := members.GetFaultTolerance() > 0 && c.getBlankMembers().Len() > members.GetFaultTolerance() &&
+		!failpoint.IsActive(failpoint.BlankHalfContinues)
 	return c.clusterID != 0 && c.isPollComplete() && c.getNodesWithNewerLog() == 0 &&
-		c.getNodesWithoutLog().HasMajorityOf(c.getLoggedMembers())
+		(c.getNodesWithoutLog().HasMajorityOf(members) || isHalfBlank)
 }
 
 // AcceptLoss lets the recovery continue from the newest remaining log, if Status.Blocker is MajorityLost.
@@ -114,10 +123,13 @@ func (c *recovery) isLossAccepted() bool {
 }
 
 // recordLoss makes this log count in polls. The same write makes it the newest one, with an entry in a term
-// that has no leader, so every node that continues has copied that entry.
+// that has no leader, so every node that continues has copied that entry. If no commit can be missing, the series stays.
 func (c *recovery) recordLoss() {
+	mayLackCommits := c.getNodesWithoutLog().HasMajorityOf(c.getLoggedMembers())
 	c.adoptHighestTerm()
-	c.endBlankState()
+	if c.endBlankState(); !mayLackCommits {
+		return
+	}
 	hardState := &c.writer.next.HardState
 	hardState.Term++
 	c.writer.appendEntries([]*raftpb.Entry{{

@@ -223,7 +223,9 @@ func (r *Replica) Step(message *consensuspb.Message) {
 			r.sendReply(message, newRemovalNotice(true))
 		}
 	case *consensuspb.Message_SnapshotRequest:
-		r.handleSnapshotRequest(message)
+		if !r.withholdsDataFrom(message) {
+			r.handleSnapshotRequest(message)
+		}
 	case *consensuspb.Message_Raft:
 		if r.voter != nil {
 			r.voter.handleMessage(body.Raft, int(message.GetOverdueTicks()))

@@ -63,7 +63,7 @@ func (r *Replica) answerPoll(message *consensuspb.Message) {
 	for id := range r.peers {
 		reply.Addresses = append(reply.Addresses, r.getAddress(model.NodeID(id)))
 	}
-	if poll.GetFetchAfter() != nil {
+	if poll.GetFetchAfter() != nil && !r.withholdsDataFrom(message) {
 		reply.Slice = r.readLogSlice(poll, metadata.Last)
 	}
 	r.sendReply(message, &consensuspb.Message{Body: &consensuspb.Message_PollReply{PollReply: reply}})

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"math"
+
 	"github.com/dimora/playhead/api/consensuspb"
+	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -52,16 +55,33 @@ func newRemovalNotice(isReply bool) *consensuspb.Message {
 // handleDivergedNode ends one side for good if a node that this one has removed has committed a start in another
 // history. That is this node if an operator has declared the restore, and otherwise the other one, if this one runs.
 func (r *Replica) handleDivergedNode(message *consensuspb.Message) {
-	if r.isForeign(message.GetClusterId()) || !r.state.RemovedNodes.Contains(getSender(message)) {
+	if r.isForeign(message.GetClusterId()) {
+		return
+	}
+	isDeclared := !r.state.Epochs.Contains(segment.Epoch(message.GetDeclaredEpoch()))
+	if isDeclared && r.wasAddedAfterBackupOf(message) {
+		r.err = r.Storage.MarkAbandoned()
+	}
+	if !r.state.RemovedNodes.Contains(getSender(message)) {
 		return
 	}
 	switch r.divergenceTick = r.tick; {
 	case message.GetIncarnation() == 0:
-	case !r.state.Epochs.Contains(segment.Epoch(message.GetDeclaredEpoch())):
+	case isDeclared:
 		r.err = r.Storage.MarkAbandoned()
 	case r.incarnation > 0:
 		r.sendRefusal(message, consensuspb.Refusal_UNDECLARED_COPY)
 	}
+}
+
+// wasAddedAfterBackupOf reports whether the diverged sender runs without knowing this node, which still relies on it.
+// The added nodes can be a quorum, so no majority would refuse them. Restored nodes rely on no node that missed the restore.
+func (r *Replica) wasAddedAfterBackupOf(message *consensuspb.Message) bool {
+	sender, isMember := r.state.FindMember(getSender(message))
+	return isMember && sender.Address == message.GetAddress() &&
+		!(r.state.LostNodes | r.writer.next.HardState.Lost).Contains(sender.ID) &&
+		r.incarnation > 0 && message.GetIncarnation() > 0 && message.GetReceiverNonce() == 0 &&
+		!failpoint.IsActive(failpoint.AddedQuorumIgnoresRestore)
 }
 
 // mayHaveMissedRestore reports whether nodes that the poll skips, as removed or lost, may be the store again.
@@ -70,6 +90,13 @@ func (c *recovery) mayHaveMissedRestore() bool {
 	silentLost := c.writer.next.HardState.Lost &^ c.getRepliers()
 	hasSilentNodes := c.getSilentRemovedNodes() != 0 || silentLost.HasMajorityOf(c.getConfiguredNodes())
 	return c.getAwaitedRemovedNodes() != 0 || (hasSilentNodes && c.tick-max(firstTick, c.divergenceTick) < silenceTicks)
+}
+
+// withholdsDataFrom reports whether the sender of request is blank, and this node's history may have been undone.
+// The sender would keep the copy after this node has exited, and may be unable to reach a node that refuses it.
+func (r *Replica) withholdsDataFrom(request *consensuspb.Message) bool {
+	return request.GetGeneration() == math.MaxUint64 && r.recovery != nil && r.recovery.mayHaveMissedRestore() &&
+		!failpoint.IsActive(failpoint.UnconfirmedNodeFillsDisk)
 }
 
 // getAwaitedRemovedNodes returns the silent removed nodes in Peers, if they are at least half of it. No timeout

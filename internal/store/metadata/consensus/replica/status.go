@@ -132,7 +132,7 @@ func (c *recovery) explainWait(missing model.NodeSet) (Blocker, string) {
 		return MissingNodes, fmt.Sprintf("waiting for the removed store nodes %v, which a restore may have made the store again; "+
 			"if they are gone, delete them from --peers and restart this node", c.getAwaitedRemovedNodes().ListIDs())
 	case c.selectRepliers(c.hasMissingEntries) == 0 && c.isMajorityLost():
-		return MajorityLost, fmt.Sprintf("store nodes %v, a majority, have empty or lost data directories; mount their disks "+
+		return MajorityLost, fmt.Sprintf("store nodes %v, at least half, have empty or lost data directories; mount their disks "+
 			"and restart them or, if the data is gone, run `playhead purge --unreadable`", c.getNodesWithoutLog().ListIDs())
 	case c.canRead && !c.getLoggedMembers().Contains(c.ID):
 		return NoBlocker, fmt.Sprintf("not a member; run `playhead store add %d=%s`", c.ID, c.Peers[c.ID])

@@ -47,10 +47,8 @@ func (i *injector) unmountDisks(*node) {
 	}
 	i.coverage["unmounted disks"]++
 	images, mountedCount := map[model.NodeID]diskImage{}, 0
-	// Half of an even number is no majority, so beside a lost node the store would continue, and the remount would exceed f.
-	canKeepDisks := i.lostNodes == 0 || i.members.Len()%2*(i.targetMembers.Len()%2) == 1
 	for _, n := range i.nodes {
-		if canKeepDisks && mountedCount < i.getFaultTolerance() && !n.isDamaged && n.getStatus().Reason == "" && i.drawBool(0.5) {
+		if mountedCount < i.getFaultTolerance() && !n.isDamaged && n.getStatus().Reason == "" && i.drawBool(0.5) {
 			mountedCount++
 			continue
 		}

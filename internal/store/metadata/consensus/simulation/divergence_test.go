@@ -132,3 +132,71 @@ func TestScenarioStartingNodeRejoinsANodeThatItsPollSkipped(t *testing.T) {
 	})
 	require.NoError(t, violation)
 }
+
+// The log of the absent node has undone entries, but no record of the history that led to them.
+func TestScenarioAbandonedLogWithoutItsHistoryIsNotApplied(t *testing.T) {
+	_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+		nodes := sim.startWithSmallChunks()
+		i, _ := sim.newSettledInjector()
+		absent, restored := nodes[2], nodes[:2]
+		sim.fillIndex(nodes[0], 3)
+		i.backUpOrRestore(nil)
+		absent.applyStallEndTime = time.Hour
+		for _, n := range restored {
+			n.crash()
+			n.start()
+		}
+		sim.waitUntilWritable(restored)
+		for titleHash := range uint64(30) {
+			sim.commitTitle(restored[0], titleHash)
+		}
+		absent.applyStallEndTime = 0
+		absent.process.status.Reason = ""
+		i.backUpOrRestore(absent)
+		i.deleteNamedDatabase(absent, "index")
+		for _, n := range restored {
+			n.start()
+		}
+		sim.waitUntilWritable(restored)
+		absent.start()
+		sim.requireProgress("a snapshot", func() bool { return sim.coverage["snapshot on an abandoned disk"] > 0 })
+		absent.hasAbandonedDisk = false // The entries that it applies from now on are checked.
+		i.healAndCheck()
+	})
+	require.NoError(t, violation)
+}
+
+// restoreBesideAddedNodes restores three nodes while the addedCount nodes of a later growth run behind a partition.
+func (sim *cluster) restoreBesideAddedNodes(addedCount int, isDeclared bool) (restored, added []*node) {
+	i := sim.replaceMembersAfterBackup(addedCount, 0)
+	restored, added = sim.nodes[:3], sim.nodes[3:]
+	for range 100 {
+		sim.commitBarrier(restored[0])
+	}
+	sim.isolateNodes(newNodeSet(added...))
+	for _, n := range added {
+		n.hasAbandonedDisk, n.process.predatesRestore, n.process.status = true, true, replica.Status{Reason: "absent"}
+	}
+	i.restoreCount++
+	i.checker, i.members, i.targetMembers = i.backup.checker, i.backup.members, i.backup.members
+	i.startFromBackup(restored, isDeclared)
+	sim.checkFinalState(restored)
+	sim.runFor(2 * time.Second)
+	sim.healNetwork()
+	sim.runFor(5 * time.Second)
+	return restored, added
+}
+
+func TestScenarioRunningNodesThatWereAddedAfterTheBackupExit(t *testing.T) {
+	for _, addedCount := range []int{1, 2, 3, 4} { // Four are a quorum.
+		for _, isDeclared := range []bool{true, addedCount == 4} {
+			_, violation := simulate(1, 3, discardLogger, func(sim *cluster) {
+				restored, added := sim.restoreBesideAddedNodes(addedCount, isDeclared)
+				checkProperty(countNodes(added, func(n *node) bool { return n.hasAbandonedDisk && n.process != nil }) == 0,
+					"one of %d added nodes still runs", addedCount)
+				sim.checkFinalState(restored)
+			})
+			require.NoError(t, violation)
+		}
+	}
+}

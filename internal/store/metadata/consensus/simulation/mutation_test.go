@@ -27,7 +27,8 @@ var plantedBugs = []failpoint.Name{
 	failpoint.ResumeByName, failpoint.UnsyncedSnapshotFile, failpoint.RetentionIgnoresProgress, failpoint.VoteWhileLagging,
 	failpoint.LeaderIgnoresApplyStall, failpoint.ErasureWaitsForAnyPoll, failpoint.SnapshotWaitsForAnySource,
 	failpoint.SilenceEndsTransfer, failpoint.PartitionEndsSnapshot, failpoint.ResumeAssumesFastLink,
-	failpoint.ResumeOpensCheckpoint, failpoint.RemovedNodeCopiesLog,
+	failpoint.ResumeOpensCheckpoint, failpoint.RemovedNodeCopiesLog, failpoint.BlankHalfContinues,
+	failpoint.UnconfirmedNodeFillsDisk, failpoint.RestoreReusesTerms, failpoint.AddedQuorumIgnoresRestore,
 	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder, failpoint.ReplacedProcessCounts,
 }
 

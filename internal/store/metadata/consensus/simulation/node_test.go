@@ -60,6 +60,8 @@ type process struct {
 	replica      *replica.Replica
 	status       replica.Status
 	checkedIndex uint64
+	// startCommit is the commit index that the log had at the start.
+	startCommit uint64
 	// checkedEpoch is the latest one for which checkInheritedEntries has run, or nil.
 	checkedEpoch *segment.Epoch
 	pauseEndTime time.Duration
@@ -106,7 +108,7 @@ func (n *node) start() {
 	}
 	requireNoError(err)
 	n.isRestoreDeclared = false
-	p := &process{node: n, storage: opened}
+	p := &process{node: n, storage: opened, startCommit: opened.Log.GetMetadata().Commit}
 	p.replica = replica.New(replica.Config{
 		ID: n.id, Peers: n.peers, Storage: opened, Environment: p, Logger: logger,
 		Random:          rand.New(rand.NewPCG(n.random.Uint64(), 0)),
@@ -147,8 +149,7 @@ func (n *node) emptyAbandonedDisk() {
 	n.coverage["refused abandoned disk"]++
 	n.hasAbandonedDisk = false
 	n.replaceDisk(vfs.NewCrashableMem())
-	// By then the other nodes of that history have exited too. Otherwise the empty node could copy from one.
-	n.schedule(100*time.Millisecond, n.start)
+	n.start()
 }
 
 func cloneDisk(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }

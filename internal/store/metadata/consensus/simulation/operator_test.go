@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"math"
 	"strings"
 	"time"
 
@@ -37,7 +38,27 @@ func (i *injector) healAndCheck() {
 	i.checkFinalState(i.listNodes(i.members))
 }
 
+// followAdditionAdvice acts on the errors of `store add`, which no status repeats.
+func (i *injector) followAdditionAdvice() {
+	leader := i.findLeader()
+	if leader == nil || i.now < faultPhaseDuration+8*time.Second {
+		return
+	}
+	for _, added := range i.listNodes(i.targetMembers &^ i.members) {
+		refusal := fmt.Sprint(leader.process.replica.ProposeMember(added.id, added.getAddress(), math.MaxInt))
+		for _, id := range i.lostNodes.ListIDs() {
+			if strings.Contains(refusal, fmt.Sprintf("declare-lost %d`", id)) {
+				i.declareLost(id)
+			}
+		}
+		if strings.Contains(refusal, "directory of a removed node") {
+			added.restartWithDisk(vfs.NewCrashableMem())
+		}
+	}
+}
+
 func (i *injector) followAdvice() {
+	i.followAdditionAdvice()
 	for _, n := range i.listNodes(i.members | i.targetMembers) {
 		status := n.getStatus()
 		for _, id := range status.WaitingFor {
@@ -162,6 +183,9 @@ func (i *injector) advanceMembership() {
 			return
 		}
 		state := n.process.storage.Index.GetState()
+		if state.AppliedIndex < n.process.startCommit {
+			return // The replay of the log can pass through the same members, before an ID was reused.
+		}
 		if state.GetMemberSet() != i.targetMembers || i.members&^i.targetMembers&^state.RemovedNodes != 0 {
 			return
 		}

@@ -114,6 +114,16 @@ func TestScenarioRestoreOfReplacedMembersLeavesOneStore(t *testing.T) {
 			i.restoreNodes(former)
 			return former
 		},
+		"one latest member is refused before the others": func(i *injector, former, latest []*node) []*node {
+			for _, n := range latest {
+				n.crash()
+				i.schedule(2*time.Second, n.start)
+			}
+			i.blockLinks(newNodeSet(former...), newNodeSet(latest[1:]...))
+			i.schedule(2300*time.Millisecond, i.healNetwork)
+			i.restoreNodes(former)
+			return former
+		},
 		"latest members are cut off": func(i *injector, former, latest []*node) []*node {
 			for _, n := range latest {
 				n.process.predatesRestore = true
