@@ -60,7 +60,9 @@ func (*Empty) Descriptor() ([]byte, []int) {
 type WaitReclaimedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also erase the values of purged titles from the Raft log and the index.
-	ErasesValues  bool `protobuf:"varint,2,opt,name=erases_values,json=erasesValues,proto3" json:"erases_values,omitempty"`
+	ErasesValues bool `protobuf:"varint,2,opt,name=erases_values,json=erasesValues,proto3" json:"erases_values,omitempty"`
+	// With erases_values: erase the whole Raft log, which can hold values that were never committed.
+	ErasesLog     bool `protobuf:"varint,3,opt,name=erases_log,json=erasesLog,proto3" json:"erases_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (*WaitReclaimedRequest) Descriptor() ([]byte, []int) {
 func (x *WaitReclaimedRequest) GetErasesValues() bool {
 	if x != nil {
 		return x.ErasesValues
+	}
+	return false
+}
+
+func (x *WaitReclaimedRequest) GetErasesLog() bool {
+	if x != nil {
+		return x.ErasesLog
 	}
 	return false
 }
@@ -349,19 +358,65 @@ func (x *SetDrainingRequest) GetIsDraining() bool {
 	return false
 }
 
+// WatchPeriod ends now.
+type WatchPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LengthUs      int64                  `protobuf:"varint,1,opt,name=length_us,json=lengthUs,proto3" json:"length_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPeriod) Reset() {
+	*x = WatchPeriod{}
+	mi := &file_storepb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPeriod) ProtoMessage() {}
+
+func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
+func (*WatchPeriod) Descriptor() ([]byte, []int) {
+	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchPeriod) GetLengthUs() int64 {
+	if x != nil {
+		return x.LengthUs
+	}
+	return 0
+}
+
 type NodeClock struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	UnixTimeUs int64                  `protobuf:"varint,1,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
-	UptimeUs   int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	// A time at which the latest epoch had begun. Zero if the node has seen no epoch begin.
-	EpochStartUnixUs int64 `protobuf:"varint,3,opt,name=epoch_start_unix_us,json=epochStartUnixUs,proto3" json:"epoch_start_unix_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest watch time that the node can have recorded in the period.
+	PeriodStartUnixUs int64 `protobuf:"varint,1,opt,name=period_start_unix_us,json=periodStartUnixUs,proto3" json:"period_start_unix_us,omitempty"`
+	UptimeUs          int64 `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// The node has seen the latest epoch begin, and possibly within the period.
+	HasRecentEpoch bool `protobuf:"varint,3,opt,name=has_recent_epoch,json=hasRecentEpoch,proto3" json:"has_recent_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeClock) Reset() {
 	*x = NodeClock{}
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +428,7 @@ func (x *NodeClock) String() string {
 func (*NodeClock) ProtoMessage() {}
 
 func (x *NodeClock) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[7]
+	mi := &file_storepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,12 +441,12 @@ func (x *NodeClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClock.ProtoReflect.Descriptor instead.
 func (*NodeClock) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{7}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *NodeClock) GetUnixTimeUs() int64 {
+func (x *NodeClock) GetPeriodStartUnixUs() int64 {
 	if x != nil {
-		return x.UnixTimeUs
+		return x.PeriodStartUnixUs
 	}
 	return 0
 }
@@ -403,11 +458,11 @@ func (x *NodeClock) GetUptimeUs() int64 {
 	return 0
 }
 
-func (x *NodeClock) GetEpochStartUnixUs() int64 {
+func (x *NodeClock) GetHasRecentEpoch() bool {
 	if x != nil {
-		return x.EpochStartUnixUs
+		return x.HasRecentEpoch
 	}
-	return 0
+	return false
 }
 
 // TitleSelector selects the title versions that meet all of its conditions.
@@ -435,7 +490,7 @@ type TitleSelector struct {
 
 func (x *TitleSelector) Reset() {
 	*x = TitleSelector{}
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +502,7 @@ func (x *TitleSelector) String() string {
 func (*TitleSelector) ProtoMessage() {}
 
 func (x *TitleSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[8]
+	mi := &file_storepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +515,7 @@ func (x *TitleSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleSelector.ProtoReflect.Descriptor instead.
 func (*TitleSelector) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TitleSelector) GetTitleIds() []string {
@@ -536,7 +591,7 @@ type RetentionPolicy struct {
 
 func (x *RetentionPolicy) Reset() {
 	*x = RetentionPolicy{}
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +603,7 @@ func (x *RetentionPolicy) String() string {
 func (*RetentionPolicy) ProtoMessage() {}
 
 func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[9]
+	mi := &file_storepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +616,7 @@ func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPolicy.ProtoReflect.Descriptor instead.
 func (*RetentionPolicy) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetentionPolicy) GetRevision() uint64 {
@@ -614,7 +669,7 @@ type TitleUsage struct {
 
 func (x *TitleUsage) Reset() {
 	*x = TitleUsage{}
-	mi := &file_storepb_admin_proto_msgTypes[10]
+	mi := &file_storepb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +681,7 @@ func (x *TitleUsage) String() string {
 func (*TitleUsage) ProtoMessage() {}
 
 func (x *TitleUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[10]
+	mi := &file_storepb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +694,7 @@ func (x *TitleUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleUsage.ProtoReflect.Descriptor instead.
 func (*TitleUsage) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{10}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TitleUsage) GetTitle() []byte {
@@ -707,7 +762,7 @@ type EncodedEntry struct {
 
 func (x *EncodedEntry) Reset() {
 	*x = EncodedEntry{}
-	mi := &file_storepb_admin_proto_msgTypes[11]
+	mi := &file_storepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +774,7 @@ func (x *EncodedEntry) String() string {
 func (*EncodedEntry) ProtoMessage() {}
 
 func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[11]
+	mi := &file_storepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +787,7 @@ func (x *EncodedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedEntry.ProtoReflect.Descriptor instead.
 func (*EncodedEntry) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{11}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EncodedEntry) GetEntry() []byte {
@@ -751,7 +806,7 @@ type RetireTitlesRequest struct {
 
 func (x *RetireTitlesRequest) Reset() {
 	*x = RetireTitlesRequest{}
-	mi := &file_storepb_admin_proto_msgTypes[12]
+	mi := &file_storepb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +818,7 @@ func (x *RetireTitlesRequest) String() string {
 func (*RetireTitlesRequest) ProtoMessage() {}
 
 func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_admin_proto_msgTypes[12]
+	mi := &file_storepb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +831,7 @@ func (x *RetireTitlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireTitlesRequest.ProtoReflect.Descriptor instead.
 func (*RetireTitlesRequest) Descriptor() ([]byte, []int) {
-	return file_storepb_admin_proto_rawDescGZIP(), []int{12}
+	return file_storepb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireTitlesRequest) GetTitles() [][]byte {
@@ -791,9 +846,11 @@ var File_storepb_admin_proto protoreflect.FileDescriptor
 const file_storepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x13storepb/admin.proto\x12\x11playhead.store.v1\"\a\n" +
-	"\x05Empty\"A\n" +
+	"\x05Empty\"`\n" +
 	"\x14WaitReclaimedRequest\x12#\n" +
-	"\rerases_values\x18\x02 \x01(\bR\ferasesValuesJ\x04\b\x01\x10\x02\"f\n" +
+	"\rerases_values\x18\x02 \x01(\bR\ferasesValues\x12\x1d\n" +
+	"\n" +
+	"erases_log\x18\x03 \x01(\bR\terasesLogJ\x04\b\x01\x10\x02\"f\n" +
 	"\x15WaitReclaimedResponse\x12\x1f\n" +
 	"\vshard_bytes\x18\x01 \x01(\x03R\n" +
 	"shardBytes\x12,\n" +
@@ -811,12 +868,13 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\x12SetDrainingRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
-	"isDraining\"y\n" +
-	"\tNodeClock\x12 \n" +
-	"\funix_time_us\x18\x01 \x01(\x03R\n" +
-	"unixTimeUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12-\n" +
-	"\x13epoch_start_unix_us\x18\x03 \x01(\x03R\x10epochStartUnixUs\"\xda\x02\n" +
+	"isDraining\"*\n" +
+	"\vWatchPeriod\x12\x1b\n" +
+	"\tlength_us\x18\x01 \x01(\x03R\blengthUs\"\x83\x01\n" +
+	"\tNodeClock\x12/\n" +
+	"\x14period_start_unix_us\x18\x01 \x01(\x03R\x11periodStartUnixUs\x12\x1b\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12(\n" +
+	"\x10has_recent_epoch\x18\x03 \x01(\bR\x0ehasRecentEpoch\"\xda\x02\n" +
 	"\rTitleSelector\x12\x1b\n" +
 	"\ttitle_ids\x18\x01 \x03(\tR\btitleIds\x12(\n" +
 	"\x10min_unwatched_us\x18\x02 \x01(\x03R\x0eminUnwatchedUs\x123\n" +
@@ -848,15 +906,15 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\fEncodedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\"-\n" +
 	"\x13RetireTitlesRequest\x12\x16\n" +
-	"\x06titles\x18\x01 \x03(\fR\x06titles2\xe6\t\n" +
+	"\x06titles\x18\x01 \x03(\fR\x06titles2\xec\t\n" +
 	"\fAdminService\x12A\n" +
 	"\vCreateStore\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12@\n" +
 	"\n" +
 	"AcceptLoss\x12\x18.playhead.store.v1.Empty\x1a\x18.playhead.store.v1.Empty\x12N\n" +
 	"\vSetDraining\x12%.playhead.store.v1.SetDrainingRequest\x1a\x18.playhead.store.v1.Empty\x12J\n" +
 	"\tAddMember\x12#.playhead.store.v1.AddMemberRequest\x1a\x18.playhead.store.v1.Empty\x12\\\n" +
-	"\vDeclareLost\x12%.playhead.store.v1.DeclareLostRequest\x1a&.playhead.store.v1.DeclareLostResponse\x12M\n" +
-	"\x13RecordWatchedTitles\x12\x18.playhead.store.v1.Empty\x1a\x1c.playhead.store.v1.NodeClock\x12O\n" +
+	"\vDeclareLost\x12%.playhead.store.v1.DeclareLostRequest\x1a&.playhead.store.v1.DeclareLostResponse\x12S\n" +
+	"\x13RecordWatchedTitles\x12\x1e.playhead.store.v1.WatchPeriod\x1a\x1c.playhead.store.v1.NodeClock\x12O\n" +
 	"\n" +
 	"ListTitles\x12 .playhead.store.v1.TitleSelector\x1a\x1d.playhead.store.v1.TitleUsage0\x01\x12V\n" +
 	"\x10FindPurgedTitles\x12 .playhead.store.v1.TitleSelector\x1a .playhead.store.v1.TitleSelector\x12R\n" +
@@ -880,7 +938,7 @@ func file_storepb_admin_proto_rawDescGZIP() []byte {
 	return file_storepb_admin_proto_rawDescData
 }
 
-var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_storepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_storepb_admin_proto_goTypes = []any{
 	(*Empty)(nil),                 // 0: playhead.store.v1.Empty
 	(*WaitReclaimedRequest)(nil),  // 1: playhead.store.v1.WaitReclaimedRequest
@@ -889,45 +947,46 @@ var file_storepb_admin_proto_goTypes = []any{
 	(*DeclareLostRequest)(nil),    // 4: playhead.store.v1.DeclareLostRequest
 	(*DeclareLostResponse)(nil),   // 5: playhead.store.v1.DeclareLostResponse
 	(*SetDrainingRequest)(nil),    // 6: playhead.store.v1.SetDrainingRequest
-	(*NodeClock)(nil),             // 7: playhead.store.v1.NodeClock
-	(*TitleSelector)(nil),         // 8: playhead.store.v1.TitleSelector
-	(*RetentionPolicy)(nil),       // 9: playhead.store.v1.RetentionPolicy
-	(*TitleUsage)(nil),            // 10: playhead.store.v1.TitleUsage
-	(*EncodedEntry)(nil),          // 11: playhead.store.v1.EncodedEntry
-	(*RetireTitlesRequest)(nil),   // 12: playhead.store.v1.RetireTitlesRequest
-	nil,                           // 13: playhead.store.v1.DeclareLostResponse.AddressesEntry
+	(*WatchPeriod)(nil),           // 7: playhead.store.v1.WatchPeriod
+	(*NodeClock)(nil),             // 8: playhead.store.v1.NodeClock
+	(*TitleSelector)(nil),         // 9: playhead.store.v1.TitleSelector
+	(*RetentionPolicy)(nil),       // 10: playhead.store.v1.RetentionPolicy
+	(*TitleUsage)(nil),            // 11: playhead.store.v1.TitleUsage
+	(*EncodedEntry)(nil),          // 12: playhead.store.v1.EncodedEntry
+	(*RetireTitlesRequest)(nil),   // 13: playhead.store.v1.RetireTitlesRequest
+	nil,                           // 14: playhead.store.v1.DeclareLostResponse.AddressesEntry
 }
 var file_storepb_admin_proto_depIdxs = []int32{
-	13, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
+	14, // 0: playhead.store.v1.DeclareLostResponse.addresses:type_name -> playhead.store.v1.DeclareLostResponse.AddressesEntry
 	0,  // 1: playhead.store.v1.AdminService.CreateStore:input_type -> playhead.store.v1.Empty
 	0,  // 2: playhead.store.v1.AdminService.AcceptLoss:input_type -> playhead.store.v1.Empty
 	6,  // 3: playhead.store.v1.AdminService.SetDraining:input_type -> playhead.store.v1.SetDrainingRequest
 	3,  // 4: playhead.store.v1.AdminService.AddMember:input_type -> playhead.store.v1.AddMemberRequest
 	4,  // 5: playhead.store.v1.AdminService.DeclareLost:input_type -> playhead.store.v1.DeclareLostRequest
-	0,  // 6: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.Empty
-	8,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
-	8,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
-	8,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
-	12, // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
+	7,  // 6: playhead.store.v1.AdminService.RecordWatchedTitles:input_type -> playhead.store.v1.WatchPeriod
+	9,  // 7: playhead.store.v1.AdminService.ListTitles:input_type -> playhead.store.v1.TitleSelector
+	9,  // 8: playhead.store.v1.AdminService.FindPurgedTitles:input_type -> playhead.store.v1.TitleSelector
+	9,  // 9: playhead.store.v1.AdminService.ListEntries:input_type -> playhead.store.v1.TitleSelector
+	13, // 10: playhead.store.v1.AdminService.RetireTitles:input_type -> playhead.store.v1.RetireTitlesRequest
 	0,  // 11: playhead.store.v1.AdminService.GetRetentionPolicy:input_type -> playhead.store.v1.Empty
-	9,  // 12: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
+	10, // 12: playhead.store.v1.AdminService.SetRetentionPolicy:input_type -> playhead.store.v1.RetentionPolicy
 	1,  // 13: playhead.store.v1.AdminService.WaitReclaimed:input_type -> playhead.store.v1.WaitReclaimedRequest
-	8,  // 14: playhead.store.v1.AdminService.ListColdVersions:input_type -> playhead.store.v1.TitleSelector
-	12, // 15: playhead.store.v1.AdminService.DeleteColdVersions:input_type -> playhead.store.v1.RetireTitlesRequest
+	9,  // 14: playhead.store.v1.AdminService.ListColdVersions:input_type -> playhead.store.v1.TitleSelector
+	13, // 15: playhead.store.v1.AdminService.DeleteColdVersions:input_type -> playhead.store.v1.RetireTitlesRequest
 	0,  // 16: playhead.store.v1.AdminService.CreateStore:output_type -> playhead.store.v1.Empty
 	0,  // 17: playhead.store.v1.AdminService.AcceptLoss:output_type -> playhead.store.v1.Empty
 	0,  // 18: playhead.store.v1.AdminService.SetDraining:output_type -> playhead.store.v1.Empty
 	0,  // 19: playhead.store.v1.AdminService.AddMember:output_type -> playhead.store.v1.Empty
 	5,  // 20: playhead.store.v1.AdminService.DeclareLost:output_type -> playhead.store.v1.DeclareLostResponse
-	7,  // 21: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
-	10, // 22: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
-	8,  // 23: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
-	11, // 24: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
+	8,  // 21: playhead.store.v1.AdminService.RecordWatchedTitles:output_type -> playhead.store.v1.NodeClock
+	11, // 22: playhead.store.v1.AdminService.ListTitles:output_type -> playhead.store.v1.TitleUsage
+	9,  // 23: playhead.store.v1.AdminService.FindPurgedTitles:output_type -> playhead.store.v1.TitleSelector
+	12, // 24: playhead.store.v1.AdminService.ListEntries:output_type -> playhead.store.v1.EncodedEntry
 	0,  // 25: playhead.store.v1.AdminService.RetireTitles:output_type -> playhead.store.v1.Empty
-	9,  // 26: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
+	10, // 26: playhead.store.v1.AdminService.GetRetentionPolicy:output_type -> playhead.store.v1.RetentionPolicy
 	0,  // 27: playhead.store.v1.AdminService.SetRetentionPolicy:output_type -> playhead.store.v1.Empty
 	2,  // 28: playhead.store.v1.AdminService.WaitReclaimed:output_type -> playhead.store.v1.WaitReclaimedResponse
-	10, // 29: playhead.store.v1.AdminService.ListColdVersions:output_type -> playhead.store.v1.TitleUsage
+	11, // 29: playhead.store.v1.AdminService.ListColdVersions:output_type -> playhead.store.v1.TitleUsage
 	0,  // 30: playhead.store.v1.AdminService.DeleteColdVersions:output_type -> playhead.store.v1.Empty
 	16, // [16:31] is the sub-list for method output_type
 	1,  // [1:16] is the sub-list for method input_type
@@ -947,7 +1006,7 @@ func file_storepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_admin_proto_rawDesc), len(file_storepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,7 +54,7 @@ type AdminServiceClient interface {
 	// DeclareLost tells the called node not to wait for another. It is called on every reachable node.
 	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error)
 	// RecordWatchedTitles commits the current time for each title that is watched on the called node.
-	RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeClock, error)
+	RecordWatchedTitles(ctx context.Context, in *WatchPeriod, opts ...grpc.CallOption) (*NodeClock, error)
 	// ListTitles includes every selected title version that had entries before the call.
 	ListTitles(ctx context.Context, in *TitleSelector, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TitleUsage], error)
 	// FindPurgedTitles returns the IDs of the titles of which a version has been purged, among title_ids and title_id_prefixes.
@@ -135,7 +135,7 @@ func (c *adminServiceClient) DeclareLost(ctx context.Context, in *DeclareLostReq
 	return out, nil
 }
 
-func (c *adminServiceClient) RecordWatchedTitles(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeClock, error) {
+func (c *adminServiceClient) RecordWatchedTitles(ctx context.Context, in *WatchPeriod, opts ...grpc.CallOption) (*NodeClock, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeClock)
 	err := c.cc.Invoke(ctx, AdminService_RecordWatchedTitles_FullMethodName, in, out, cOpts...)
@@ -280,7 +280,7 @@ type AdminServiceServer interface {
 	// DeclareLost tells the called node not to wait for another. It is called on every reachable node.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// RecordWatchedTitles commits the current time for each title that is watched on the called node.
-	RecordWatchedTitles(context.Context, *Empty) (*NodeClock, error)
+	RecordWatchedTitles(context.Context, *WatchPeriod) (*NodeClock, error)
 	// ListTitles includes every selected title version that had entries before the call.
 	ListTitles(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error
 	// FindPurgedTitles returns the IDs of the titles of which a version has been purged, among title_ids and title_id_prefixes.
@@ -326,7 +326,7 @@ func (UnimplementedAdminServiceServer) AddMember(context.Context, *AddMemberRequ
 func (UnimplementedAdminServiceServer) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
 }
-func (UnimplementedAdminServiceServer) RecordWatchedTitles(context.Context, *Empty) (*NodeClock, error) {
+func (UnimplementedAdminServiceServer) RecordWatchedTitles(context.Context, *WatchPeriod) (*NodeClock, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordWatchedTitles not implemented")
 }
 func (UnimplementedAdminServiceServer) ListTitles(*TitleSelector, grpc.ServerStreamingServer[TitleUsage]) error {
@@ -468,7 +468,7 @@ func _AdminService_DeclareLost_Handler(srv interface{}, ctx context.Context, dec
 }
 
 func _AdminService_RecordWatchedTitles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(WatchPeriod)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -480,7 +480,7 @@ func _AdminService_RecordWatchedTitles_Handler(srv interface{}, ctx context.Cont
 		FullMethod: AdminService_RecordWatchedTitles_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServiceServer).RecordWatchedTitles(ctx, req.(*Empty))
+		return srv.(AdminServiceServer).RecordWatchedTitles(ctx, req.(*WatchPeriod))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -1024,7 +1024,9 @@ type NodeState struct {
 	// The node's --zone.
 	Zone string `protobuf:"bytes,52,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The segment.Lineage at applied_index.
-	Epochs        []uint32 `protobuf:"fixed32,53,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []uint32 `protobuf:"fixed32,53,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// The node's wall clock.
+	UnixTimeUs    int64 `protobuf:"varint,54,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1297,13 @@ func (x *NodeState) GetEpochs() []uint32 {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *NodeState) GetUnixTimeUs() int64 {
+	if x != nil {
+		return x.UnixTimeUs
+	}
+	return 0
 }
 
 type ColdTierState struct {
@@ -1992,7 +2001,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x83\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xa5\n" +
 	"\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
@@ -2039,7 +2048,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x0freachable_nodes\x182 \x01(\rR\x0ereachableNodes\x12+\n" +
 	"\x11unreachable_nodes\x183 \x01(\rR\x10unreachableNodes\x12\x12\n" +
 	"\x04zone\x184 \x01(\tR\x04zone\x12\x16\n" +
-	"\x06epochs\x185 \x03(\aR\x06epochs\"\xd9\x01\n" +
+	"\x06epochs\x185 \x03(\aR\x06epochs\x12 \n" +
+	"\funix_time_us\x186 \x01(\x03R\n" +
+	"unixTimeUs\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +

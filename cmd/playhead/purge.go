@@ -173,7 +173,11 @@ func (o *purgeOptions) purgeTitles(
 		}
 		return failure == nil
 	})
-	if err := cmp.Or(err, store.WaitReclaimed(ctx, reportWait)); err != nil {
+	waitForErasure := store.WaitReclaimed
+	if len(selection.Titles) == 0 && !o.HasConditions() {
+		waitForErasure = store.EraseLogs // The named titles may have only failed publishes.
+	}
+	if err := cmp.Or(err, waitForErasure(ctx, reportWait)); err != nil {
 		return fmt.Errorf("the purge is committed, but not every node has applied it: %w", err)
 	}
 	return nil

@@ -25,15 +25,21 @@ import (
 )
 
 // RecordWatchedTitles implements storepb.AdminServiceServer.
-func (s *server) RecordWatchedTitles(ctx context.Context, _ *storepb.Empty) (*storepb.NodeClock, error) {
-	clock := &storepb.NodeClock{UnixTimeUs: time.Now().UnixMicro()}
+func (s *server) RecordWatchedTitles(ctx context.Context, period *storepb.WatchPeriod) (*storepb.NodeClock, error) {
+	callTime := time.Now()
 	if err := s.requireQuorum(ctx); err != nil {
 		return nil, err
 	}
 	// The barrier of requireQuorum has applied every removal, and its duration does not count.
-	uptime := s.watchPeriod.updateLength(s.index.GetState().RemovedNodes) - time.Since(time.UnixMicro(clock.UnixTimeUs))
-	clock.UptimeUs = max(uptime.Microseconds(), 0)
-	clock.EpochStartUnixUs = s.epochStart.observeEpoch(s.index.GetState().Epochs.GetLatest())
+	state := s.index.GetState()
+	uptime := s.watchPeriod.updateLength(state.RemovedNodes) - time.Since(callTime)
+	now := s.readWatchClock()
+	periodStart := s.clockSteps.findPeriodStart(now, time.Duration(period.LengthUs)*time.Microsecond+time.Since(callTime))
+	epochStartUs := s.epochStart.observeEpoch(state.Epochs.GetLatest(), now)
+	clock := &storepb.NodeClock{
+		PeriodStartUnixUs: periodStart.UnixMicro(), UptimeUs: max(uptime.Microseconds(), 0),
+		HasRecentEpoch: epochStartUs != 0 && epochStartUs >= periodStart.UnixMicro(),
+	}
 	return clock, markUnavailable(s.hub.RecordAllTitles(ctx))
 }
 
@@ -98,7 +104,7 @@ func (s *server) WaitReclaimed(
 	}()
 	var erasures errgroup.Group
 	if request.ErasesValues {
-		erasures.Go(func() error { return s.eraseRetiredValues(ctx) })
+		erasures.Go(func() error { return s.eraseRetiredValues(ctx, request.ErasesLog) })
 	}
 	// Retention must not purge titles to make up for space that a compaction frees. A takedown does not wait for one.
 	if err := errors.Join(s.reclaimer.WaitReclaimed(ctx, !request.ErasesValues), erasures.Wait()); err != nil {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -15,10 +14,7 @@ import (
 
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/metadata/database"
-	"github.com/dimora/playhead/internal/wait"
 )
-
-const epochCheckInterval = 100 * time.Millisecond
 
 // epochStart is the time at which this node first saw the latest epoch. A restore undoes the
 // watch times since its backup, so that time counts as a watch of every title.
@@ -50,14 +46,14 @@ func openEpochStart(path string, current segment.Epoch) (*epochStart, error) {
 }
 
 // observeEpoch returns the UnixTimeUs of epoch.
-func (s *epochStart) observeEpoch(epoch segment.Epoch) (unixTimeUs int64) {
+func (s *epochStart) observeEpoch(epoch segment.Epoch, now time.Time) (unixTimeUs int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if epoch == 0 { // An index that is being rebuilt passes through it.
 		return 0
 	}
 	if epoch != s.record.Epoch {
-		s.record, s.isSaved = epochStartRecord{Epoch: epoch, UnixTimeUs: time.Now().UnixMicro()}, false
+		s.record, s.isSaved = epochStartRecord{Epoch: epoch, UnixTimeUs: now.UnixMicro()}, false
 	}
 	if !s.isSaved {
 		_ = s.saveRecord() // The next call repeats it. Without the file, the epoch only begins again at the next start.
@@ -66,17 +62,19 @@ func (s *epochStart) observeEpoch(epoch segment.Epoch) (unixTimeUs int64) {
 }
 
 func (s *epochStart) saveRecord() error {
-	encoded, _ := binary.Append(nil, binary.BigEndian, s.record)
-	err := renameio.WriteFile(s.path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(s.path)))
-	if err == nil {
-		err = database.SyncParent(vfs.Default, s.path)
-	}
+	err := writeRecordFile(s.path, s.record)
 	s.isSaved = err == nil
 	return err
 }
 
-func (s *server) runEpochChecks(ctx context.Context) {
-	for wait.Sleep(ctx, epochCheckInterval) == nil {
-		s.epochStart.observeEpoch(s.index.GetState().Epochs.GetLatest())
+// writeRecordFile durably replaces path with the binary encoding of record.
+func writeRecordFile(path string, record any) error {
+	encoded, err := binary.Append(nil, binary.BigEndian, record)
+	if err == nil {
+		err = renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 	}
+	if err != nil {
+		return err
+	}
+	return database.SyncParent(vfs.Default, path)
 }

@@ -30,7 +30,7 @@ func (s *server) runErasures(ctx context.Context) {
 			continue
 		}
 		startTime := time.Now()
-		if err := s.eraseRetiredValues(ctx); err != nil && ctx.Err() == nil {
+		if err := s.eraseRetiredValues(ctx, false); err != nil && ctx.Err() == nil {
 			s.logger.Warn("could not erase purged values from the log and the index", "error", err)
 		}
 		delay = max(erasureInterval, erasureIdleFactor*time.Since(startTime))
@@ -38,13 +38,17 @@ func (s *server) runErasures(ctx context.Context) {
 }
 
 // eraseRetiredValues removes from this node's files each model.Entry.Value of the title versions that it knows as retired.
-func (s *server) eraseRetiredValues(ctx context.Context) error {
+// With erasesLog it erases all applied log entries, and with them the uncommitted ones that they have replaced.
+func (s *server) eraseRetiredValues(ctx context.Context, erasesLog bool) error {
 	if err := s.erasureGate.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.erasureGate.Release(1)
 	history := s.index.GetState().GetHistory()
 	logIndex, err := s.index.GetErasureIndex()
+	if erasesLog {
+		logIndex = max(logIndex, history.AppliedIndex)
+	}
 	if err != nil || logIndex == 0 || failpoint.IsActive(failpoint.PurgeKeepsValues) {
 		return err
 	}

@@ -75,6 +75,12 @@ func (l *peerLinks) isolateNode(isolated *testNode) {
 	}
 }
 
+func (l *peerLinks) reconnectNodes() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	clear(l.isCut)
+}
+
 type slowConnection struct {
 	net.Conn
 	links *peerLinks

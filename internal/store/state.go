@@ -103,7 +103,7 @@ func (s *server) collectState() *storepb.NodeState {
 		Version: buildinfo.GetVersion(), Zone: s.config.Zone,
 		Id: uint32(s.config.ID), Name: s.name, ClusterId: replicated.ClusterID, LeaderId: uint32(status.Leader),
 		AppliedIndex: replicated.AppliedIndex, EntryCount: replicated.EntryCount,
-		Epochs:     storepb.EncodeLineage(replicated.Epochs.Lineage),
+		Epochs: storepb.EncodeLineage(replicated.Epochs.Lineage), UnixTimeUs: s.config.readWallClock().UnixMicro(),
 		ShardBytes: s.measureUsedBytes(), Repair: s.repairer.GetState(replicated),
 		WaitingFor: status.Reason, Blocker: storepb.Blocker(status.Blocker), Incarnation: status.Incarnation,
 		MembershipIndex: replicated.MembershipIndex, IsRepaired: replicated.IsRepaired(), IsDrainSuspended: replicated.IsDrainSuspended,

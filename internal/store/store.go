@@ -53,6 +53,7 @@ const (
 	suspectFilesName       = "suspect-files.v1"
 	auditRecordName        = "audit-record.v1"
 	damagedPacksName       = "damaged-packs.v1"
+	clockStepsName         = "clock-steps.v1"
 	epochStartName         = "epoch-start.v1"
 	watchBacklogName       = "watch-backlog.v1"
 	maxCachedRetiredTitles = 100_000
@@ -95,6 +96,8 @@ type Config struct {
 	ownsProcess bool
 	// closeTimeout is consensus.Config.CloseTimeout.
 	closeTimeout time.Duration
+	// getClockOffset, if set, lets a test step the wall clock.
+	getClockOffset func() time.Duration
 }
 
 // DefaultConfig holds the defaults of the fields that have one.
@@ -105,6 +108,13 @@ var DefaultConfig = Config{
 	UploadTimeout:    3 * time.Second,
 	ColdAge:          24 * time.Hour,
 	MaxUnpackedCount: 10_000_000,
+}
+
+func (c *Config) readWallClock() time.Time {
+	if c.getClockOffset != nil {
+		return time.Now().Add(c.getClockOffset())
+	}
+	return time.Now()
 }
 
 func (c *Config) validate() error {
@@ -147,6 +157,7 @@ type server struct {
 	// hasUnreadableMetadata is set by runMetadataScrubs.
 	hasUnreadableMetadata atomic.Bool
 	watchPeriod           watchPeriod
+	clockSteps            *clockSteps
 	epochStart            *epochStart
 	processID             uint64
 	// retiredTitles holds recently purged versions, which spares small writes an index lookup.
@@ -185,6 +196,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 		config: config, name: environment.Name, logger: environment.Logger, processID: rand.Uint64(),
 		requestGate: semaphore.NewWeighted(math.MaxInt64), erasureGate: semaphore.NewWeighted(1),
 		relayBytes: semaphore.NewWeighted(maxRelayBytes), concurrentReads: semaphore.NewWeighted(maxConcurrentReads),
+		clockSteps: loadClockSteps(filepath.Join(config.DataDirectory, clockStepsName)),
 	}
 	s.retiredTitles = otter.Must(&otter.Options[segment.TitleVersion, struct{}]{MaximumSize: maxCachedRetiredTitles})
 	s.exchange = transport.NewServer(s)
@@ -200,15 +212,7 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	}
 	defer func() { err = errors.Join(err, s.consensus.Close()) }()
 	s.index = s.consensus.GetIndex()
-	s.epochStart, err = openEpochStart(filepath.Join(config.DataDirectory, epochStartName), s.index.GetState().Epochs.GetLatest())
-	if err := errors.Join(err, database.SyncAncestors(config.DataDirectory)); err != nil {
-		return err
-	}
-	s.hub, err = watch.NewHub(watch.Config{
-		Index: s.index, Propose: s.proposeIfWritable, ReportRollback: s.consensus.ReportRollback, Logger: s.logger,
-		BacklogPath: filepath.Join(config.DataDirectory, watchBacklogName), MaxLag: config.ColdAge,
-	})
-	if err != nil {
+	if err := errors.Join(s.openWatchState(), database.SyncAncestors(config.DataDirectory)); err != nil {
 		return err
 	}
 	s.shards, err = shardlog.Open(filepath.Join(config.DataDirectory, ShardDirectoryName))
@@ -251,6 +255,19 @@ func Serve(ctx context.Context, environment *node.Node, config Config, listener 
 	return s.run(ctx, environment.Transport, listener)
 }
 
+func (s *server) openWatchState() (err error) {
+	directory := s.config.DataDirectory
+	s.epochStart, err = openEpochStart(filepath.Join(directory, epochStartName), s.index.GetState().Epochs.GetLatest())
+	if err != nil {
+		return err
+	}
+	s.hub, err = watch.NewHub(watch.Config{
+		Index: s.index, Propose: s.proposeIfWritable, ReportRollback: s.consensus.ReportRollback, Logger: s.logger,
+		BacklogPath: filepath.Join(directory, watchBacklogName), MaxLag: s.config.ColdAge, ReadClock: s.readWatchClock,
+	})
+	return err
+}
+
 // run shuts down in this order: requests, then consensus, which needs the network
 // to transfer its leadership, then the gRPC server.
 func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.Listener) error {
@@ -282,7 +299,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 	for _, task := range []func(context.Context){
 		s.runStateRefresh, s.runLeadershipCheck, s.runDrainSuspension,
 		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.reclaimer.Run, s.repairer.Run, s.coldTier.Run,
-		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures, s.runEpochChecks,
+		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures, s.runClockChecks,
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
 	} {
 		group.Go(func() error { task(ctx); return nil })

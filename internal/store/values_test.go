@@ -2,15 +2,18 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
 )
@@ -108,4 +111,39 @@ func TestPurgeErasesValuesThatHaveMovedToTheColdTier(t *testing.T) {
 	require.NoError(t, c.client.WaitReclaimed(c.ctx, func(error) {}))
 	require.Empty(t, c.listFilesContaining(formatValuePrefix("a")))
 	require.Empty(t, listPackFiles(directory))
+}
+
+// logUncommittedValue publishes through an isolated leader, which logs the value only until it notices the partition.
+// It reports whether the value is in a file, although the title has no entry.
+func (c *testCluster) logUncommittedValue(links *peerLinks, titleID string) bool {
+	nodes := c.listLeaderFirst()
+	leader, others := nodes[0], nodes[1:]
+	for _, n := range others {
+		n.port.disconnect()
+	}
+	links.isolateNode(leader)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, _, _ = c.client.Publish(ctx, newKey(titleID, 0), formatValuePrefix(titleID), false)
+	stopNodes(leader) // It would repeat the proposal.
+	for _, n := range others {
+		n.port.reconnect()
+	}
+	c.publishValues("after "+titleID, 0, 1)
+	links.reconnectNodes()
+	startNodes(leader)
+	c.waitHealthy()
+	titles, err := c.client.ListTitles(c.ctx, &storepb.TitleSelector{TitleIds: []string{titleID}})
+	require.NoError(c.t, err)
+	return len(titles) == 0 && len(c.listFilesContaining(formatValuePrefix(titleID))) > 0
+}
+
+func TestPurgeErasesAValueThatNeverCommitted(t *testing.T) {
+	c := startCluster(t, 3)
+	links, attempt := c.controlPeerLinks(), 0
+	for !c.logUncommittedValue(links, fmt.Sprint(attempt)) {
+		attempt++
+	}
+	require.NoError(t, c.client.EraseLogs(c.ctx, func(error) {}))
+	require.Empty(t, c.listFilesContaining(formatValuePrefix(fmt.Sprint(attempt))))
 }

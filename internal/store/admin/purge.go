@@ -130,27 +130,27 @@ func (c *Client) recordWatchTimes(ctx context.Context, minAge time.Duration) (ti
 	members := c.pool.GetMembers()
 	var mutex sync.Mutex
 	minTimeUs, minUptimeUs := int64(math.MaxInt64), int64(math.MaxInt64)
-	var epochAgeUs int64 // A node that was absent or replaced has seen the epoch begin late.
+	hasRecentEpoch := true // All nodes must agree, since one that was absent or replaced has seen the epoch begin late.
 	unreachable, err := c.callNodes(ctx, members, func(ctx context.Context, admin storepb.AdminServiceClient) error {
-		clock, err := admin.RecordWatchedTitles(ctx, &storepb.Empty{})
+		clock, err := admin.RecordWatchedTitles(ctx, &storepb.WatchPeriod{LengthUs: minAge.Microseconds()})
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			minTimeUs, minUptimeUs = min(minTimeUs, clock.UnixTimeUs), min(minUptimeUs, clock.UptimeUs)
-			epochAgeUs = max(epochAgeUs, clock.UnixTimeUs-clock.EpochStartUnixUs)
+			minTimeUs, minUptimeUs = min(minTimeUs, clock.PeriodStartUnixUs), min(minUptimeUs, clock.UptimeUs)
+			hasRecentEpoch = hasRecentEpoch && clock.HasRecentEpoch
 		}
 		return err
 	})
 	if err == nil && unreachable.Len() > transport.GetFaultTolerance(members) {
 		err = fmt.Errorf("store nodes %v did not record their watched titles", unreachable.ListIDs())
 	}
-	if epochAgeUs < minAge.Microseconds() {
+	if hasRecentEpoch {
 		return time.Time{}, err
 	}
 	if unreachable != 0 || minUptimeUs < minAge.Microseconds() {
 		minTimeUs -= model.MaxWatchTimeLag.Microseconds()
 	}
-	return time.UnixMicro(minTimeUs).Add(-minAge), err
+	return time.UnixMicro(minTimeUs), err
 }
 
 // ListDestroyedTitles returns the selected title versions that are in Audit.DestroyedTitles, and as unread
@@ -245,6 +245,16 @@ const maxPeerStateAge = 3 * time.Second
 // WaitReclaimed returns once every member that is not declared lost has applied all earlier deletions, and has erased
 // their shards and those of failed uploads. It passes the cause of each failed attempt to onRetry, one at a time.
 func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
+	return c.waitForErasure(ctx, &storepb.WaitReclaimedRequest{ErasesValues: true}, onRetry)
+}
+
+// EraseLogs is WaitReclaimed, and erases the Raft logs also if no title was retired. A small object
+// whose publish never committed can remain in them, although the store has no record of its title.
+func (c *Client) EraseLogs(ctx context.Context, onRetry func(error)) error {
+	return c.waitForErasure(ctx, &storepb.WaitReclaimedRequest{ErasesValues: true, ErasesLog: true}, onRetry)
+}
+
+func (c *Client) waitForErasure(ctx context.Context, request *storepb.WaitReclaimedRequest, onRetry func(error)) error {
 	members, err := c.pool.WaitForMembers(ctx)
 	var mutex sync.Mutex
 	var waits errgroup.Group
@@ -260,7 +270,7 @@ func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
 					storeclient.IsReachableFromPeers(c.pool.GetMembers(), member.ID) {
 					return false // The cause is not known yet: the peers' states may predate a stop of the node.
 				}
-				failure := c.waitNodeReclaimed(ctx, current)
+				failure := c.waitNodeReclaimed(ctx, current, request)
 				if failure != nil {
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -273,11 +283,11 @@ func (c *Client) WaitReclaimed(ctx context.Context, onRetry func(error)) error {
 	return cmp.Or(err, waits.Wait())
 }
 
-func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member) error {
+func (c *Client) waitNodeReclaimed(ctx context.Context, member transport.Member, request *storepb.WaitReclaimedRequest) error {
 	switch {
 	case member.GetReachableState() != nil:
 		return c.pool.CallNode(member, func(admin storepb.AdminServiceClient) error {
-			_, err := admin.WaitReclaimed(ctx, &storepb.WaitReclaimedRequest{ErasesValues: true})
+			_, err := admin.WaitReclaimed(ctx, request)
 			return err
 		})
 	case member.IsLost:

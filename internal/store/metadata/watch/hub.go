@@ -35,7 +35,9 @@ type Config struct {
 	ReportRollback func(context.Context, segment.Epoch) error
 	// MaxLag, if positive, lowers model.MaxWatchTimeLag, for a reader that compares watch times with a shorter age.
 	MaxLag time.Duration
-	Logger *slog.Logger
+	// ReadClock returns the current watch time. nil selects time.Now.
+	ReadClock func() time.Time
+	Logger    *slog.Logger
 }
 
 // Hub distributes index changes to streams. It is safe for concurrent use.
@@ -68,6 +70,9 @@ func (t subscribedTitle) isWatched() bool {
 
 // NewHub returns a hub without streams. The caller must call Run.
 func NewHub(config Config) (*Hub, error) {
+	if config.ReadClock == nil {
+		config.ReadClock = time.Now
+	}
 	recorder, err := newRecorder(config)
 	lag := min(max(cmp.Or(config.MaxLag, model.MaxWatchTimeLag), minLag), model.MaxWatchTimeLag)
 	return &Hub{
@@ -112,6 +117,7 @@ func (h *Hub) markSubscribedTitles() {
 // observeEntries notes that a subscribed title has entries. If its committed watch time is old, it returns
 // true and queues the snapshot for subscriber once the new time is durable, so that no crash can hide the watch.
 func (h *Hub) observeEntries(subscriber *stream, recorded index.Title, isSuperseded bool) (isDeferred bool) {
+	isOld := !recorded.WatchedAt.IsZero() && h.config.ReadClock().Sub(recorded.WatchedAt) > h.maxRecordAge
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	title := recorded.TitleVersion
@@ -121,7 +127,7 @@ func (h *Hub) observeEntries(subscriber *stream, recorded index.Title, isSuperse
 	}
 	subscribed.hasEntries, subscribed.isSuperseded = true, subscribed.isSuperseded || isSuperseded
 	h.titles[title] = subscribed
-	if subscribed.isWatched() && !recorded.WatchedAt.IsZero() && time.Since(recorded.WatchedAt) > h.maxRecordAge {
+	if subscribed.isWatched() && isOld {
 		h.recorder.markWatched(title, subscribed.id, func() { subscriber.queueSnapshot(title) })
 		return true
 	}

@@ -79,6 +79,12 @@ func (r *recorder) markWatched(title segment.TitleVersion, id string, onDurable 
 	}
 }
 
+// convertTime returns the watch time of a pending touch. It uses only the monotonic reading, which no step of a clock changes.
+func (r *recorder) convertTime(markTime time.Time) time.Time {
+	age := time.Since(markTime)
+	return r.ReadClock().Add(-age)
+}
+
 // takeBatch returns the oldest urgent touches and, once in each recordInterval, arbitrary pending ones.
 func (r *recorder) takeBatch() (touches []index.TouchTitle, callbacks []func()) {
 	r.mutex.Lock()
@@ -127,7 +133,7 @@ func (r *recorder) removeIfCommitted(touch index.TouchTitle) bool {
 		return false
 	}
 	title, err := r.Index.GetTitle(touch.Title)
-	if err != nil || title.WatchedAt.Unix() < touch.WatchedAt.Unix() || title.ID != cmp.Or(touch.TitleID, title.ID) {
+	if err != nil || title.WatchedAt.Unix() < r.convertTime(touch.WatchedAt).Unix() || title.ID != cmp.Or(touch.TitleID, title.ID) {
 		return false
 	}
 	r.removePending(touch)
@@ -150,6 +156,7 @@ func (r *recorder) recordPending(ctx context.Context) error {
 func (r *recorder) commitTouches(ctx context.Context, touches []index.TouchTitle) error {
 	commands := make([]index.Command, len(touches))
 	for offset, touch := range touches {
+		touch.WatchedAt = r.convertTime(touch.WatchedAt)
 		commands[offset] = touch
 	}
 	if _, err := r.Propose(ctx, commands...); err != nil {
