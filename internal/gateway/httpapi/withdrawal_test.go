@@ -114,7 +114,7 @@ func TestDeletedChunksOfAnArchivedManifestAreNoticed(t *testing.T) {
 func (h *harness) publishRevisions(hasReplacementMarkers bool, isSealed ...bool) (urls []string) {
 	h.store.purgeVersion(film.TitleVersion)
 	for offset := range isSealed {
-		time.Sleep(time.Hour)
+		time.Sleep(time.Second)
 		title, manifest := segment.NewTitleRef(filmID, time.Now().String(), profile, 0), *filmManifest
 		manifest.Origin = segment.Origin{Revision: title.Revision, ProbedAt: time.Now()}
 		h.publishManifest(title, &manifest, isSealed[offset])
