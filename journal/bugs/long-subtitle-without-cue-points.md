@@ -41,3 +41,6 @@ keeps its version, also through its index pass. `TestLongSubtitleWithoutACuePoin
 A has no cue point for it and a valid checksum of its cues, so it is such an edited file. A and B differ only within that cluster: ffmpeg states no number of blocks or bytes for a track.
 The cluster can be any earlier one, so a right answer for both needs a read of all of them. `playhead index` does that. I know no tool that makes this edit.
 `TestLongSubtitleWithoutACuePointUnderARecomputedChecksum` is expected to fail.
+
+**The cost,** measured by a tester (a model): a subtitle seek to the end of an intact, unindexed file of 510 MB without checksums takes 6 s on the reference S3 model, against 0.3 s at 15d1f199.
+The fix stays, since the wait is better than a missing subtitle. `TestSubtitleSeekInIntactMatroskaWithoutChecksumsNeedsNoScan` is expected to fail.

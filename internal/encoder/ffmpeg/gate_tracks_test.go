@@ -163,3 +163,16 @@ func TestLongSubtitleWithoutACuePointUnderARecomputedChecksum(t *testing.T) {
 	}
 	knownbug.Expect(t, symptom)
 }
+
+func TestSubtitleSeekInIntactMatroskaWithoutChecksumsNeedsNoScan(t *testing.T) {
+	t.Parallel()
+	text := writeTemporaryFile(t, "a.srt", []byte(overlappingCues))
+	title := probeTitle(t, generateFile(t, "mkv", "-i %s "+largeRawVideo+" -c:s copy -write_crc32 0", text))
+	_, scans, err := title.buildSegment(t, firstSubtitleTrack, 4)
+	require.NoError(t, err)
+	var symptom error
+	if len(scans.started) > 0 {
+		symptom = fmt.Errorf("the segment has started %d scans, expected 0", len(scans.started))
+	}
+	knownbug.Expect(t, symptom)
+}

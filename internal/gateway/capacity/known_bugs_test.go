@@ -20,3 +20,10 @@ func TestASourceThatBecomesASecondSlowerDefersFewNewcomers(t *testing.T) {
 	}).run(t)
 	knownbug.ExpectExcess(t, "the number of viewers who wait over 3 s", result.lateCount, 200, 700)
 }
+
+func TestASurgeAdmitsNoMoreThanASmallCapacity(t *testing.T) {
+	surge := model{
+		viewerCapacity: 38, gatewayCount: 2, viewerCount: 110, arrivalPeriod: 3 * time.Second, latency: 100 * time.Millisecond,
+	}
+	knownbug.ExpectExcess(t, "the number of playing viewers", surge.run(t).playingCount, surge.viewerCapacity, 63)
+}
