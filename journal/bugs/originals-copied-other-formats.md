@@ -19,8 +19,8 @@
 
 - AAC: [a parser](../aac-layouts.md) finds all channel elements of each frame. The ADTS header must state AAC-LC at the track's rate.
 - H.264, HEVC: a sample has exactly one first slice, before any other. A PES packet must not start within a NAL unit.
-- MPEG-TS: the continuity counter is followed between PES packets too. A jump before a keyframe counts only if the packet before it has no stuffing,
-  because some packagers restart the counter in each file of a joined stream.
+- MPEG-TS: the continuity counter is followed between PES packets too. A jump before a keyframe counts only if the packet before it has no stuffing.
+  A tester found that this still refused intact streams that were joined from files with their own counters. So a jump to 0 or 1 directly after a program table is no loss.
 - VP9, AV1: the size in each frame header, also within a superframe, and the colours of each keyframe are compared with the title's description.
 
 All these checks are off when a stored digest is rebuilt, and no stored plan changes. A stored version whose audio copies were all decoded before they were stored
@@ -39,4 +39,4 @@ Wrong segments that are already stored stay until the title is purged.
 
 **Tests.** `TestOriginalKeepsTheFormatOfItsInitSegment`, `TestPartOfAFrameIsNotCopiedFromATransportStream`, `TestEachChangeOfTheAACLayoutIsEncoded`,
 `TestChangeOfTheSampleRateInATransportStreamIsNotCopied`, `TestLevelThatBrowsersRefuseIsNotCopied`, `TestStoredAudioCopySurvivesAStricterCheck`,
-`TestIndexPassOmitsATrackThatWouldEndItsVersion`, `TestIndexPassFindsOrdinaryStreamsUniform`.
+`TestRestartOfTheContinuityCounterIsNoLoss`, `TestIndexPassOmitsATrackThatWouldEndItsVersion`, `TestIndexPassFindsOrdinaryStreamsUniform`.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -308,4 +310,21 @@ func TestIndexPassFindsOrdinaryStreamsUniform(t *testing.T) {
 			require.True(t, facts.IsUniform(data.Description, stream), "%s: %s", name, stream.Codec)
 		}
 	}
+}
+
+func TestRestartOfTheContinuityCounterIsNoLoss(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=96x64:r=25:d=7 -c:v libx264 -g 50 "+
+		"-f segment -segment_time 1.3 -break_non_keyframes 1 %s", filepath.Join(directory, "%d.ts"))
+	paths, err := filepath.Glob(filepath.Join(directory, "*.ts"))
+	require.NoError(t, err)
+	var joined []byte
+	for _, path := range paths {
+		part, err := os.ReadFile(path)
+		require.NoError(t, err)
+		joined = append(joined, part...)
+	}
+	require.Greater(t, len(paths), 4)
+	require.NotEmpty(t, indexWithOriginal(t, joined).remuxTrack(t, segment.TrackOriginal))
 }

@@ -90,9 +90,7 @@ func (i CopyIndex) scanSamples(
 	}
 	_, packetSize := findTransportPacket(data, min(len(data), 1))
 	var sample container.Sample
-	// These describe the previous packet of the stream. Stuffing marks the end of a PES packet.
-	var counter byte
-	var hasStuffing bool
+	var previous previousPacket
 	for ; offset+transportPacketBytes <= reader.Size(); offset += int64(packetSize) {
 		packet, err := reader.ReadRange(offset, transportPacketBytes)
 		switch {
@@ -101,29 +99,46 @@ func (i CopyIndex) scanSamples(
 		case packetSize == 0 || packet[0] != transportSyncByte:
 			return fmt.Errorf("%w: no transport packet starts at offset %d", container.ErrUnsupported, offset)
 		case parsePID(packet) != pid || packet[3]&payloadFlag == 0:
+			previous.precedesTable = previous.precedesTable || parsePID(packet) == 0
 			continue
 		case packet[1]&unitStartFlag != 0:
 			var head [maxHeaderBytes]byte
 			copy(head[:], packet[min(findPayloadOffset(packet), len(packet)):])
 			if fields := findTimestampFields(head[:]); fields != nil {
-				if sample.Size > 0 && (packet[3]-counter)&counterMask != 1 && !isDiscontinuity(packet) {
-					if excerpt.OffsetsAfterLoss = append(excerpt.OffsetsAfterLoss, offset); !hasStuffing {
-						excerpt.TruncatedOffsets = append(excerpt.TruncatedOffsets, sample.Offset)
-					}
-				}
+				previous.recordLoss(packet, offset, sample, excerpt)
 				if sample.Size > 0 && !visit(sample) {
 					return nil
 				}
 				sample = container.Sample{Offset: offset, PTS: i.Layout.convertTicks(i.Description, offset, parseTimestamp(fields))}
 			}
 		}
-		counter, hasStuffing = packet[3], isStuffed(packet)
+		previous = previousPacket{counter: packet[3], hasStuffing: isStuffed(packet)}
 		sample.Size = offset + transportPacketBytes - sample.Offset
 	}
 	if sample.Size > 0 {
 		visit(sample)
 	}
 	return nil
+}
+
+// previousPacket describes the latest transport packet of a stream.
+type previousPacket struct {
+	counter byte
+	// hasStuffing marks the end of a PES packet.
+	hasStuffing bool
+	// precedesTable means that a program association table has followed it, as at the start of a joined file.
+	precedesTable bool
+}
+
+// recordLoss takes the packet at offset, which follows sample. It changes excerpt unless the counter continues or restarts.
+func (p previousPacket) recordLoss(packet []byte, offset int64, sample container.Sample, excerpt *container.Excerpt) {
+	isRestart := isDiscontinuity(packet) || p.precedesTable && packet[3]&counterMask <= 1
+	if sample.Size == 0 || isRestart || (packet[3]-p.counter)&counterMask == 1 {
+		return
+	}
+	if excerpt.OffsetsAfterLoss = append(excerpt.OffsetsAfterLoss, offset); !p.hasStuffing {
+		excerpt.TruncatedOffsets = append(excerpt.TruncatedOffsets, sample.Offset)
+	}
 }
 
 // parseAdaptationField returns the adaptation field of a transport packet, without its length. It can be empty.
