@@ -33,6 +33,8 @@ const (
 	// inspectedKeyframeCount includes the first keyframe, which is an IDR frame even if the GOPs are open.
 	inspectedKeyframeCount = 3
 	inspectedAudioDuration = 500 * time.Millisecond
+	// inspectedAACFrameDistance applies to the later frames of a source that is cached.
+	inspectedAACFrameDistance = 16
 )
 
 // Limits selects the tracks that may be copied.

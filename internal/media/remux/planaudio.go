@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/dimora/playhead/internal/media"
+	"github.com/dimora/playhead/internal/media/audioframes"
 	mp4index "github.com/dimora/playhead/internal/media/container/mp4"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -73,6 +75,12 @@ func (p audioPlan) inspectFrames(source *Source, audio *media.Audio, titleDurati
 		end, minBitsPerSecond = inspectedAudioDuration, usualAudioBitsPerSecond // A title can start with silence.
 		if source.IsCached {
 			frames, err := p.newStream(source, audio).ReadUncorrected(0, getAudioFrameRate(audio).FindFrameFrom(titleDuration))
+			if p.Codec == "" {
+				// To parse every frame would delay the first play by 10 ms for each MB. Each remux checks its own.
+				frames = slices.DeleteFunc(frames, func(frame audioframes.Frame) bool {
+					return frame.GetNumber(audio.FrameStep)%inspectedAACFrameDistance != 0
+				})
+			}
 			laterErr = cmp.Or(err, p.newCodec(audio).checkFrames(frames))
 		}
 	}
