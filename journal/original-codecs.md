@@ -69,4 +69,4 @@ of the list, and any client can state `max_bitrate`. Listing it first would stal
 ## Not built
 - **Open GOPs of HEVC,** which x265 writes by default. Their leading pictures precede the segment's start, so a segment would not decode alone.
 - **AC-3 and E-AC-3.** Neither browser here decodes them, so a copy could not be checked, and a gap needs a silent frame with a checksum.
-- **Colours in the bitstream.** Firefox ignores `colr` and `vpcC` for HEVC and VP9, and showed untagged BT.601 green of 160 as 136. Only H.264 has its SPS rewritten.
+- **Colours in the bitstream.** Firefox ignores `colr` and `vpcC` for HEVC and VP9, and showed untagged BT.601 green of 160 as 136. Only H.264 had its SPS rewritten, [until later](bugs/firefox-ignores-container-display.md).
