@@ -15,7 +15,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"github.com/dimora/playhead/internal/problem"
 )
 
 const (
@@ -65,14 +68,16 @@ func (p *Proxy) Close() { p.listener.Close() }
 
 // Serve serves source during the call of run, which gives its context to the
 // process. A failed read cancels that context, with the read error as the cause,
-// before the process can see the response end.
+// before the process can see the response end. Damage only ends the response, because the proxy reads ahead of
+// the process. run must fail if the process reaches such an end, and the damage is then the result.
 func (p *Proxy) Serve(ctx context.Context, source *io.SectionReader, run func(ctx context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
+	served := &handler{
+		source: source, cancel: cancel,
+		authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(p.credentials))),
+	}
 	server := &http.Server{
-		Handler: &handler{
-			source: source, cancel: cancel,
-			authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(p.credentials))),
-		},
+		Handler: served,
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			if state == http.StateNew {
 				_ = connection.(*net.TCPConn).SetWriteBuffer(socketBufferBytes) // A failure only costs read-ahead.
@@ -81,13 +86,19 @@ func (p *Proxy) Serve(ctx context.Context, source *io.SectionReader, run func(ct
 	}
 	go func() { cancel(server.Serve(p.listener)) }()
 	defer server.Close()
-	return run(ctx)
+	err := run(ctx)
+	if damage := served.damage.Load(); err != nil && damage != nil {
+		return *damage
+	}
+	return err
 }
 
 type handler struct {
 	source        *io.SectionReader
 	authorization []byte
 	cancel        context.CancelCauseFunc
+	// damage is the latest error that has ended a response without a cancellation.
+	damage atomic.Pointer[error]
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -99,14 +110,23 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusForbidden)
 	default:
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(h, 0, h.source.Size()))
+		http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(&response{handler: h}, 0, h.source.Size()))
 	}
 }
 
-func (h *handler) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := h.source.ReadAt(buffer, offset)
-	if count < len(buffer) {
-		h.cancel(err)
+// response reads the body of one response.
+type response struct {
+	*handler
+	hasBytes bool
+}
+
+func (r *response) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.source.ReadAt(buffer, offset)
+	if count < len(buffer) && r.hasBytes && problem.GetCode(err) == problem.SourceDamaged {
+		r.damage.Store(&err)
+	} else if count < len(buffer) {
+		r.cancel(err)
 	}
+	r.hasBytes = true
 	return count, err
 }

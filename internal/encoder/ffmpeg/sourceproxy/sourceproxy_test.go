@@ -1,6 +1,7 @@
 package sourceproxy
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/problem"
 )
 
 func TestOnlyTheSourceIsServedAndOnlyWithThePassword(t *testing.T) {
@@ -47,4 +50,41 @@ func TestOnlyTheSourceIsServedAndOnlyWithThePassword(t *testing.T) {
 	}))
 	_, err = sendRequest(sourceURL, proxy.User)
 	require.Error(t, err, "the proxy outlives Serve")
+}
+
+// damagedSource has zeros up to intactBytes, and closes isReached at the first read beyond them.
+type damagedSource struct{ isReached chan struct{} }
+
+const intactBytes = 64 << 10
+
+func (s damagedSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < intactBytes {
+		return len(buffer), nil
+	}
+	defer close(s.isReached)
+	return 0, problem.Errorf(problem.SourceDamaged, "chunk 1 is missing")
+}
+
+func TestDamageFailsOnlyAProcessThatReadsIt(t *testing.T) {
+	for _, neededBytes := range []int{intactBytes, 2 * intactBytes} {
+		server, err := Listen()
+		require.NoError(t, err)
+		proxy, err := url.Parse(strings.TrimPrefix(server.FormatVariable(), "http_proxy="))
+		require.NoError(t, err)
+		source := damagedSource{isReached: make(chan struct{})}
+		err = server.Serve(t.Context(), io.NewSectionReader(source, 0, 1<<20), func(ctx context.Context) error {
+			response, err := (&http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(proxy)}}).Get(sourceURL)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			_, err = io.ReadFull(response.Body, make([]byte, neededBytes))
+			<-source.isReached
+			_, _ = io.Copy(io.Discard, response.Body) // The handler has returned at the end of the response.
+			return cmp.Or(context.Cause(ctx), err)
+		})
+		if neededBytes == intactBytes {
+			require.NoError(t, err)
+		} else {
+			require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
+		}
+	}
 }
