@@ -70,6 +70,22 @@ func TestAudioFollowsAChangeOfTheSampleRate(t *testing.T) {
 	}
 }
 
+func TestMPEGAudioFollowsAChangeOfBothChannelsAndSampleRate(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ extension, codec, first, second string }{
+		{"ts", "mp2", "-ac 1 -ar 32000", "-ac 2 -ar 48000"}, {"mkv", "mp2", "-ac 2 -ar 44100", "-ac 1 -ar 48000"},
+		{"mp3", "mp3", "-ac 1 -ar 22050", "-ac 2 -ar 44100"}, {"ts", "mp3", "-ac 2 -ar 48000", "-ac 1 -ar 32000"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			options := "-vn -c:a " + test.codec + " "
+			probeTitle(t, concatenateParts(t, test.extension,
+				recordingPart{0, 5, options + test.first}.generateSource(t, "ts"),
+				recordingPart{5, 7, options + test.second}.generateSource(t, "ts"))).checkTones(t, 5)
+		})
+	}
+}
+
 func TestUnattenuatedAudioFollowsAChangeOfItsFormat(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ extension, codec, change string }{

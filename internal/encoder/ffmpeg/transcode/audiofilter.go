@@ -83,6 +83,9 @@ func (s audioSpan) buildFilter(in input.Input) string {
 func (s audioSpan) buildTimestampFilter(in input.Input) string {
 	shift := s.sourceStart - s.countSamples(in.TimestampOffset)
 	filter := "asettb=1/sr"
+	if slices.Contains(mpegAudioCodecs, s.audio.Codec) {
+		filter = firstFrameDelayFilter + "," + filter
+	}
 	if s.audio.MistimedFrameCount > 0 && !in.MayStartLate {
 		filter += fmt.Sprintf(",asetpts='PTS-lte(st(0,ld(0)+1),%d)*%d'", s.audio.MistimedFrameCount, s.audio.MistimedSampleOffset)
 	}
@@ -157,6 +160,11 @@ func buildRateChangeFilter() string {
 	return fmt.Sprintf("asetpts='st(1,not(ld(1))*N*gt(abs(PTS-ld(0)),NB_SAMPLES*8)*(%s));"+
 		"st(0,if(ld(1),ld(0),PTS)+NB_SAMPLES)-NB_SAMPLES'", strings.Join(matches, "+"))
 }
+
+// firstFrameDelayFilter outputs nothing until it has more samples than one MPEG audio frame, and then passes all.
+// If the channels change with the sample rate, the frame that buildRateChangeFilter would correct has a filter graph
+// of its own, without a frame before it. The next restart of the graph then discards it, with its wrong timestamp.
+const firstFrameDelayFilter = "asplit[all][head];[head]atrim=end_sample=1153,aselect=0[empty];[empty][all]concat=v=0:a=1"
 
 // buildResamplingFilter fills gaps with silence and converts exactly the samples of the span to the output format.
 func (s audioSpan) buildResamplingFilter() string {
