@@ -173,3 +173,149 @@ Three things stand in the way:
    The disks had also just reached 80%. The trace ended 8 s later, so whether it recovers is unknown. A fix would leave a node out only if the others' links can carry its share.
 
 **Wrong guess:** that a nearly clean eighth predicts the whole. The count of slow machines grows with the fleet, and the store's links carry four times as much for each node.
+
+## Long titles and slow nodes
+All runs above were too kind. Their titles had 15 minutes, so they hid every cost that grows with a title's length, and a slow machine was a matter of chance.
+The peak now has titles of 30 minutes to 3 hours, and one slow gateway in ten and one slow store node. Its figures cannot be compared with those above.
+
+| Choice | Alternatives, and why not |
+|---|---|
+| Seven contents, each with one length: 13 GiB, built in 26 s on four cores in memory | Each of six clips at three lengths would take 32 GiB. The plaintext is freed while it is sealed, or the build would need twice the space |
+| A slow node is stopped by signals for 10 of every 20 ms. Measured: 47.9 to 48.3% of the time | A busy neighbor would also slow the generator beside a gateway. A CPU quota needs control groups, which differ between hosts. The price: the kernel still receives a stopped node's packets |
+| The stopped share falls as steal rises, so that a slow node keeps half | Steal is taken over all time, idle time included, which understates it. So a node is rather too slow than too fast |
+| S3 has no delays until the trace starts | With them, one request at a time would need 87 s for the longest title. Without, indexing all seven took 12 to 43 s |
+| Only the digest records that the trace can reach are copied | Below |
+| One viewer in 200 plays encodes, but at most 5 for every 16 workers | On one machine, 25 such viewers alone would need 23 of its 18 workers |
+
+**The copied index is the largest cost of a preparation.** An original of 30 minutes, 90 minutes and 3 hours has 12, 26 and 46 records, of 123, 342 and 698 kB.
+Four fifths of the bytes are digest records, one for each 256 MiB. The full trace plays 135,000 titles. All their records would take 15 GB on each of nine store nodes
+(110 MB for 980 titles), and with the encodes' segments a disk of 32 GiB would reach the cold tier's 70% early in the trace.
+So the copy leaves out the groups that no viewer of a title can reach, however long it stalls. With 300 viewers and 408 titles, one run each:
+
+| | All records | Reachable records |
+|---|---|---|
+| Shards on one of five nodes | 61 MB | 39 MB |
+| Bytes of whole chunks that workers authenticated: arrivals, steady | 384.6, 231 MB | 384.6, 215 MB |
+
+The workers read no more, so they missed no record. A change of that 256 MiB in package `sealed` must be repeated in `digestgroups.go`, or that figure will rise.
+I did not select index pages too, although they are most of the records: a missing one would fail a play, and only the encoder knows their times.
+
+**A bug of the trace** came with titles of unequal length: the storm's position was drawn from the length of another title than the one that it played.
+
+### The generator's failover
+Up to 15d1f199, a viewer moved to the next gateway after 600 ms without an answer to its demand. The later runs above had [another rule](stalls-and-failover.md),
+which was meant to resemble that of `client.Client`. The servers must recover under the first, so it is the default again, as `--failover timeout`. It ignores `prefers_other_gateway`.
+
+The second rule was not the client's:
+
+| | That rule | `client.Client` |
+|---|---|---|
+| Watched requests | Only statements and closes | All |
+| Evidence against a gateway | No answer to the statement for 0.6 s | No body progresses, and `/healthz` fails: 1 s |
+| A slow gateway that passes `/healthz` | Left, if another passes `/readyz` 0.25 s sooner, and after 2 s in any case | Kept |
+| A move cancels | All of the session's requests | Only the call that found the silence |
+| After an error | A random gateway, with a balancer | The next one |
+| `prefers_other_gateway` | Always moves | Moves only if the other serves the session as well |
+| An error response other than `busy` | Moves | Moves only if it is isolated, or a 5xx without a code |
+| A gateway that drains | No exception | Kept for up to 5 s |
+| A close | Goes to one gateway | Also goes to those that were left |
+
+So `--failover client` does not copy the rule. Each session gets a real `client.Client` that lists all gateways. What still differs from a program:
+- A client lasts for one session, and starts at the gateway that the generator or its balancer chose. Sessions share connections.
+- Each call has a timeout of 12 s, and the generator repeats a failed one. `error_counts` lacks the attempts that the client hid.
+- The recorded gateway of a call is the last that it tried. That is wrong only if the client kept an earlier answer.
+
+A viewer notices a cut at its next request, up to 2 s later. So `move_s` reaches 2.6 s with `timeout` and 3.0 s with `client` before any server has done anything.
+The client's rule cannot meet a bound of 3 s for every viewer.
+
+### Small runs
+These check the tools, not the product: all processes shared four cores of a busy machine. Phases were 5 to 35 s.
+
+| Mode | Viewers, failover | Generator, CPU ms for each viewer-second | Its lag, p99 | Move p50, p99 | Audited, violations |
+|---|---|---|---|---|---|
+| One machine, every event | 400, `client` | 0.43 | 5 ms | 2.1, 4.0 s | 500, 0 |
+| 11 hosts in namespaces, with SeaweedFS, one of which rebuilt the chunks; no storm | 600, `timeout` | 0.40 | 6 ms | 1.8, 2.8 s | 1,053, 0 |
+| One machine, no event | 300, `client` | 0.44 and 0.46 | | | |
+| Encodes alone, 4 workers | 2, `client` | | 2 ms | | 100, 0 |
+| 11 hosts, and a generator killed in the cut | 90, `client` | | 4 ms | 2.2, 3.9 s | 142, 0. The report came 2 minutes later, and named the machine |
+
+A generator of the full size has 463 viewers, and so needs 0.2 cores. That of one machine needs about 2.2 and its S3 servers 1.4, so the tools now get five of 32 cores.
+I did not run one generator with 5,000 viewers of these titles: read `generator_lag_s`.
+
+**One machine may not stay below 90%.** With this machine's costs, the default trace has a must load of 0.58 on 17 workers, and 0.82 in its worst 30 s, most of it the storm's.
+`load` leaves out remuxes, which took 2.0 to 3.0 ms for each viewer-second in the small runs: 10 to 15 cores for 5,000 viewers. Read the workers' and encoders' cores in `roles.tsv`.
+At 100 and 800 workers, the worst 30 s have a load of 0.44 and 0.33.
+
+## Commands and cost
+**None of these has been run at its size.** The times are estimates from the small runs, and from the 19,000 records a second of the earlier copy. `stage_s` of a run on 100 workers will correct them.
+
+```sh
+playhead-bench peak archive run-1 --failover client    # One machine of 32 cores: about 9 minutes, and 20 GiB of disk.
+```
+
+For many machines, this writes a layout. The hosts are numbered in its order, and the machine of the cold tier is not in it.
+
+```sh
+write_layout() {    # WORKERS GATEWAYS GENERATORS; with 0 generators, each gateway's machine has one.
+  awk -v workers="$1" -v gateways="$2" -v generators="$3" '
+    function add(zone, roles) { print "host" count++, "zone" zone % 3, roles }
+    BEGIN {
+      for (i = 0; i < 3; i++) add(i + 1, "scheduler")
+      for (i = 0; i < 9; i++) add(i, "store")
+      for (i = 0; i < gateways; i++) add(i, generators ? "gateway" : "gateway viewers")
+      for (i = 0; i < generators; i++) print "host" count++, "outside viewers"
+      for (i = 0; i < workers; i++) {
+        roles = roles " worker@" i % 8
+        if (i % 8 == 7 || i == workers - 1) { add(int(i / 8), roles); roles = "" }
+      }
+    }'
+}
+```
+
+| | 100 workers | 800 workers |
+|---|---|---|
+| Layout | `write_layout 100 15 15` | `write_layout 800 108 0` |
+| `--viewers` | 6250 | 50000 |
+| Schedulers; store nodes; cold tier | 3 of 2 cores; 9 of 4; 1 of 2 | 3 of 4; 9 of 8; 1 of 4 |
+| Gateways; generators | 15 of 4; 15 of 2 | 108 of 4, with the generators |
+| Workers | 12 machines of 8, and 1 of 4 | 100 of 8 |
+| Machines, cores | 56, 234 | 221, 1,320 |
+| Titles, copied records | 18,000, 0.45 million | 135,000, 3.4 million |
+| Minutes: start and files; chunks; index and copy | 2.5; 1.5; 1.5 | 4; 1.5; 3.7 |
+| Minutes: trace; audit and report | 5.6; 1 | 5.6; 2 |
+| **Core-hours of the first run** | **47** | **370** |
+| Of each further run on those machines | 32 | 250 |
+| Of encodes alone on them: 3.5 minutes | 14 | 77 |
+
+At full size, start only three machines of workers with the others, and the remaining 97 once the first machine logs `stage=started`. They then build their chunks during the copy,
+which saves about 50 of the 370 core-hours. Pass `--worker-timeout 4m` for that. A machine of workers that never comes then costs those 4 minutes, so replace it.
+
+Every machine needs `bin/`, the unpacked archive, the layout, `taskset`, `ip`, and the `ffmpeg` and `ffprobe` that prepared the archive.
+Put `archive` and `run` on the large disk: the chunks take 13 GiB, and a store node about 11 GB before the trace.
+
+```sh
+# The cold tier, on a machine named cold, in an empty directory.
+echo '{"identities": [{"name": "peak", "actions": ["Admin", "Read", "List", "Write"],
+  "credentials": [{"accessKey": "peak", "secretKey": "peak-secret"}]}]}' > s3.json
+weed -logtostderr server -dir=. -ip=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=1024 -volume.max=24 \
+  -filer.localSocket=filer.sock -s3 -s3.ip.bind=0.0.0.0 -s3.port=8333 -s3.config=s3.json -s3.port.iceberg=0 \
+  -s3.localSocket=s3.sock > weed.log 2>&1 &
+until curl -fsS -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user peak:peak-secret http://cold:8333/cold; do sleep 1; done
+
+# Once, on three machines of eight workers: about 2 minutes. Copy the merged file to archive/costs.json everywhere, and keep it for the full size.
+playhead-bench peak archive run --layout machines.txt --cores worker=8 --calibration "costs-$HOST.json"
+jq -s '{format: 1, videos: map(.videos[])}' costs-*.json > costs.json
+
+# On every machine of the layout, in the background. The results are in run-1 and run-2 of host0.
+export AWS_ENDPOINT_URL=http://cold:8333 AWS_REGION=us-east-1 AWS_ACCESS_KEY_ID=peak AWS_SECRET_ACCESS_KEY=peak-secret
+export AWS_EC2_METADATA_DISABLED=true
+FLAGS="--layout machines.txt --host $HOST --failover client --set cold-tier=s3://cold --set index-cache-size=512MiB"
+playhead-bench peak archive run-1 $FLAGS --viewers 50000 --worker-timeout 4m
+rm -rf run-1/store-?
+playhead-bench peak archive run-2 $FLAGS --peak-load 0.89 --slow-nodes=false --audit-count 0
+```
+
+Start the second command only when the first has ended on host0. Compare `--failover timeout` on 100 workers, where a run is cheap.
+The first machine logs each machine that holds up a step for over 10 s. Before the trace it waits without a limit, so watch its log.
+
+Still unlike the reference archive: all titles are MP4 with the index at the end, and all encoded footage of 3 hours has the long GOP.

@@ -24,7 +24,7 @@ func newPeakCommand() *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	config, peak, flags := localrun.Config{}, localrun.PeakConfig{}, command.Flags()
-	completeConfig := addRunFlags(command, &config, localDefaults{coreShares: []int{18, 7, 3, 4}, titleDuration: 3 * time.Hour})
+	completeConfig := addRunFlags(command, &config, localDefaults{coreShares: []int{18, 6, 3, 5}, titleDuration: 3 * time.Hour})
 	flags.IntVar(&config.Workload.ViewerCount, "viewers", 5000, "number of concurrent viewers")
 	flags.IntVar(&peak.EncodeViewerCount, "encode-viewers", -1,
 		"number of those who play encodes; if negative, one in 200, but at most 5 for every 16 workers")

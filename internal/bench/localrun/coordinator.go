@@ -89,11 +89,10 @@ func (r *peakRun) waitForMachines(ctx context.Context, stage string, timeout tim
 		err = r.putValue(ctx, stage+"/"+r.machine.Host, true)
 	}
 	if r.isCoordinator() {
-		waitCtx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, math.MaxInt64))
-		defer cancel()
+		deadline := time.Now().Add(cmp.Or(timeout, math.MaxInt64))
 		for _, machine := range r.Layout {
-			if machine.isRequired() && r.waitForMachine(waitCtx, stage, machine) != nil {
-				break
+			if machine.isRequired() && !machine.isLost {
+				machine.isLost = r.waitForMachine(ctx, stage, machine, max(time.Until(deadline), time.Second)) != nil
 			}
 		}
 		if err == nil {
@@ -108,7 +107,9 @@ func (r *peakRun) waitForMachines(ctx context.Context, stage string, timeout tim
 }
 
 // waitForMachine logs a machine that holds up the others.
-func (r *peakRun) waitForMachine(ctx context.Context, stage string, machine *Machine) error {
+func (r *peakRun) waitForMachine(ctx context.Context, stage string, machine *Machine, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	defer time.AfterFunc(resultTimeout, func() { r.Logger.Info("waiting", "stage", stage, "host", machine.Host) }).Stop()
 	return r.getValue(ctx, stage+"/"+machine.Host, nil)
 }

@@ -18,6 +18,8 @@ const firstNodePort = 7402
 type Machine struct {
 	Host, Zone string
 	nodes      []*node
+	// isLost means that the coordinator no longer waits for the machine.
+	isLost bool
 }
 
 // Layout lists the machines of a run. The first one coordinates it.

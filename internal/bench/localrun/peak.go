@@ -162,7 +162,7 @@ func (r *peakRun) runStages(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
-// prepareMachine fails at once if a program that a later stage needs is missing.
+// prepareMachine fails at once if a program or a file that a later stage needs is missing.
 func (r *peakRun) prepareMachine(ctx context.Context) error {
 	readsSource := slices.ContainsFunc([]string{launcher.RoleWorker, launcher.RoleGateway, roleViewers}, r.machine.hasRole)
 	for program, isNeeded := range map[string]bool{
@@ -172,7 +172,10 @@ func (r *peakRun) prepareMachine(ctx context.Context) error {
 			return err
 		}
 	}
-	if !readsSource {
+	// A machine that measured its own costs would play another trace.
+	if _, err := os.Stat(r.CalibrationPath); err != nil {
+		return fmt.Errorf("--calibration: %w", err)
+	} else if !readsSource {
 		return nil
 	}
 	return r.restoreContents(ctx)
@@ -231,11 +234,15 @@ func (r *peakRun) findSubset() (subset trace.Subset, hasViewers bool) {
 
 func (r *peakRun) copyIndexes(ctx context.Context) (err error) {
 	subset, hasViewers := r.findSubset()
-	for index := 0; hasViewers && index < len(r.clips) && err == nil; index++ {
+	if !hasViewers {
+		return nil
+	}
+	groups := findDigestGroups(r.trace, r.ChunkBytes)
+	for index := 0; index < len(r.clips) && err == nil; index++ {
 		titles := slices.DeleteFunc(slices.Clone(r.trace.Titles), func(title *trace.Title) bool {
 			return !subset.Contains(int(title.Index)) || title.ID != r.formatPeakID(title.Number, index) || !r.isIndexed(title.Number)
 		})
-		err = r.copyIndex(ctx, r.formatPeakID(0, index), titles)
+		err = r.copyIndex(ctx, r.formatPeakID(0, index), titles, groups)
 	}
 	return err
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +16,10 @@ import (
 
 	"github.com/dimora/playhead/internal/bench/calibration"
 	"github.com/dimora/playhead/internal/bench/load"
+	"github.com/dimora/playhead/internal/bench/trace"
 	"github.com/dimora/playhead/internal/bench/workload"
+	"github.com/dimora/playhead/internal/segment"
+	"github.com/dimora/playhead/internal/source/sealed"
 )
 
 // newTestPeak returns the run of a generator, with 21 gateways in three zones and 100 workers.
@@ -106,4 +111,20 @@ func TestTailNamesTheLastRow(t *testing.T) {
 		rows = append(rows, rankedRow{float64(20 - index), fmt.Sprint("host", index)})
 	}
 	require.Equal(t, "10.000\t18.000\t20.000\thost0", formatTail(rows))
+}
+
+func TestDigestGroupsCoverEveryPositionThatAViewerCanReach(t *testing.T) {
+	// A group lasts 1,000 s.
+	title := &trace.Title{Group: groupOriginals, Duration: 10_500 * time.Second, Cost: &trace.Cost{BytesPerSecond: 268_435.456}}
+	groups := findDigestGroups(&trace.Trace{ViewerIDs: []int64{0}, Events: []trace.Event{
+		{Title: title, HasPosition: true, Position: 2700 * time.Second, HasRate: true, Rate: 2},
+		{At: 100 * time.Second, HasPosition: true, Position: 7100 * time.Second},
+		{At: 120 * time.Second, HasSkip: true, Position: -30 * time.Second},
+		{At: 130 * time.Second, End: trace.EndClose},
+	}}, 16<<20)
+	require.Equal(t, []uint32{0, 2, 3, 6, 7, 10}, slices.Sorted(maps.Keys(groups[title.ID])))
+	unread := segment.Key{Track: segment.TrackBlockDigests, Index: sealed.MaxChunkCount + 1}
+	require.False(t, groups.isNeeded(title.ID, unread))
+	require.True(t, groups.isNeeded("encoded", unread))
+	require.True(t, groups.isNeeded(title.ID, segment.Key{Track: segment.TrackSourceIndex, Index: unread.Index}))
 }

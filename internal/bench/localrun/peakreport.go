@@ -142,7 +142,7 @@ func (p *peakReport) printSettings(output io.Writer) {
 		p.Workload.ViewerCount, len(p.trace.Titles), playCount, divide(100*longestCount, playCount), p.TitleDuration,
 		divide(100*unopenedCount, playCount), divide(100*originalCount, playCount))
 	if p.Preparation == "copy" {
-		fmt.Fprintln(output, "One title of each content was indexed, and its records were stored under the other indexed names.")
+		fmt.Fprintln(output, "One title of each content was indexed. The records that the trace can read were copied to other names.")
 	}
 }
 

@@ -53,7 +53,7 @@ func (b *benchmark) prepareTitles(ctx context.Context) error {
 func (b *benchmark) indexCopies(ctx context.Context, titles []*trace.Title) error {
 	if err := b.indexTitles(ctx, titles[:1]); err != nil {
 		return err
-	} else if err := b.copyIndex(ctx, titles[0].ID, titles[1:]); err != nil {
+	} else if err := b.copyIndex(ctx, titles[0].ID, titles[1:], nil); err != nil {
 		return err
 	}
 	last, err := b.gateways.ListClients()[0].GetTitle(ctx, titles[len(titles)-1].ID)
@@ -94,8 +94,8 @@ func (b *benchmark) openStore() (*storeclient.Client, error) {
 	return storeclient.New(storeclient.Config{Addresses: b.storeAddresses, Transport: transport, Sealer: keys})
 }
 
-// copyIndex stores the objects of the title indexedID under the current version of each of titles.
-func (b *benchmark) copyIndex(ctx context.Context, indexedID string, titles []*trace.Title) error {
+// copyIndex stores those objects of the title indexedID that groups needs under the current version of each of titles.
+func (b *benchmark) copyIndex(ctx context.Context, indexedID string, titles []*trace.Title, groups digestGroups) error {
 	store, err := b.openStore()
 	if err != nil {
 		return err
@@ -121,6 +121,9 @@ func (b *benchmark) copyIndex(ctx context.Context, indexedID string, titles []*t
 		title := segment.NewTitleRef(id, revision, (&profile.Settings{Name: profile.NameFFmpeg}).Profile(), generation)
 		for index := 0; index < len(entries) && err == nil; index++ {
 			entry := entries[index]
+			if !groups.isNeeded(id, entry.Key) {
+				continue
+			}
 			content := storeclient.Content{Data: objects[index].Data, IsSealed: entry.IsSealed, Provenance: entry.Provenance}
 			if manifests[index] != nil {
 				content.Data, _ = segment.EncodeManifest(moveManifest(*manifests[index], name, revision)) // It has been decoded.
