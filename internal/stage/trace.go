@@ -78,6 +78,16 @@ func (t *Trace) AddRemux(workerTimes Times, roundTrip time.Duration) {
 	})
 }
 
+// GetSourceWaitTime returns the time since a remux has entered its current stage, if that waits for the source, or else zero.
+func (t *Trace) GetSourceWaitTime() (waitTime time.Duration) {
+	t.update(func() {
+		if t.current == RemuxOpen || t.current == RemuxRead {
+			waitTime = time.Since(t.startedAt) - t.enteredAt
+		}
+	})
+	return waitTime
+}
+
 // GetTimes returns the stages of the operation itself, with the current one up to now.
 func (t *Trace) GetTimes() (times Times) {
 	t.update(func() {

@@ -41,7 +41,7 @@ type remuxServer struct {
 
 	remuxer                              Remuxer
 	probeSlot                            *semaphore.Weighted
-	remuxPermits                         *fairshare.Semaphore[string]
+	remuxPermits                         *fairshare.Limiter[string]
 	isBusy                               func() bool
 	onFault                              func(message string)
 	faultLimiter                         rate.Sometimes
@@ -50,10 +50,11 @@ type remuxServer struct {
 }
 
 func newRemuxServer(owner *worker, config Config) *remuxServer {
-	metrics := promauto.With(owner.node.Metrics)
+	metrics, permitCount := promauto.With(owner.node.Metrics), int64(remuxesPerCore*max(config.Cores, config.Slots))
 	return &remuxServer{
 		worker: owner, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
-		remuxPermits: fairshare.NewSemaphore[string](int64(remuxesPerCore * max(config.Cores, config.Slots))),
+		remuxPermits: fairshare.NewLimiter(fairshare.NewSemaphore[string](permitCount), &fairshare.Stalls[string]{},
+			fairshare.StallLimits{RetryWeight: permitCount / 2, OverflowWeight: 8 * permitCount}),
 		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
 		remuxCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "playhead_remuxes_total", Help: "Copied segments built."}),
 		remuxBytes: metrics.NewCounter(
@@ -102,12 +103,13 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 }
 
 func (s *remuxServer) copySegment(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {
-	titleID := request.GetTitle().GetId()
-	if err := s.remuxPermits.Acquire(ctx, titleID, 1); err != nil {
+	permit, err := s.remuxPermits.AcquirePermit(ctx, request.GetTitle().GetId(), 1, stage.GetTrace(ctx).GetSourceWaitTime)
+	if err != nil {
 		return nil, err
 	}
-	defer s.remuxPermits.Release(titleID, 1)
-	return s.runRequest(ctx, request)
+	response, err := s.runRequest(ctx, request)
+	permit.Release(err == nil)
+	return response, err
 }
 
 func (s *remuxServer) runRequest(ctx context.Context, request *workerpb.RemuxRequest) (*workerpb.RemuxResponse, error) {

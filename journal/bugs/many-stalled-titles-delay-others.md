@@ -23,4 +23,5 @@
 - **Open:** cause 1. `TestManyStalledTitlesDelayNoOtherTitle` is expected to fail. Six titles hold a slot for 8 s. It tests a worker, so a fix in the scheduler needs another test.
   A title cannot be told from a healthy one before it has had a slot. A shorter `stallTime` with more stalled encoders would only move the bound, and cost memory.
   With as many encoders as now, it would evict the reads of a source that is only slow. What would remove the cause is a claim that reads its input before it takes a slot and an encoder.
+  [`fairshare.Limiter`](../stalled-titles.md) does not apply to slots: its overflow would be further encoder processes.
 - **Tests:** `TestKeysThatNeverReleaseLeaveCapacityToOthers`, `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle`.

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 func TestTheStoreIsTheLimitOnlyIfCommitsTakeMostOfACall(t *testing.T) {
@@ -27,4 +29,43 @@ func TestTheStoreIsTheLimitOnlyIfCommitsTakeMostOfACall(t *testing.T) {
 			require.Equal(t, client.LimitWorkers, remuxes.FindLimit(0.95))
 		})
 	}
+}
+
+func TestRefusedCallsLimitNewcomersOnlyIfTheirTitlesAlsoGetAnswers(t *testing.T) {
+	const titleCount, callsPerSecond, faultStart, detectionTime = 40, 3, 10 * time.Second, 5 * time.Second
+	for answerShare, isLimited := range map[float64]bool{0: false, 0.1: true, 0.3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var remuxes Remuxes
+			random, faultTime := rand.New(rand.NewPCG(1, 1)), time.Now().Add(faultStart)
+			for call := range 40 * titleCount * callsPerSecond {
+				result := Refused
+				if time.Now().Before(faultTime) || random.Float64() < answerShare {
+					result = Answered
+				}
+				endCall := remuxes.StartCall(segment.TitleVersion{Version: segment.Version(call % titleCount)})
+				time.Sleep(time.Second / (titleCount * callsPerSecond))
+				if endCall(result); time.Since(faultTime) > detectionTime {
+					require.Equal(t, isLimited, remuxes.GetState(0) != Free, "answerShare %v, call %d", answerShare, call)
+				}
+			}
+		})
+	}
+}
+
+func TestAThrottledSourceThatAnswersEachTitleRarelyLimitsNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const titleCount, callsPerAnswer = 40, 13
+		var remuxes Remuxes
+		for call := range 60 * titleCount {
+			result := Refused
+			if call < 10*titleCount || call%callsPerAnswer == 0 {
+				result = Answered
+			}
+			endCall := remuxes.StartCall(segment.TitleVersion{Version: segment.Version(call % titleCount)})
+			time.Sleep(time.Second / titleCount)
+			if endCall(result); call > 20*titleCount {
+				require.NotEqual(t, Free, remuxes.GetState(0), "call %d", call)
+			}
+		}
+	})
 }

@@ -95,14 +95,18 @@ func (o *Originals) newRemux(titleID string, key segment.Key, position, lead tim
 			return nil, false, err
 		}
 		ctx = workerclient.WithOverdueHook(ctx, capacity.TargetTransferTime, func() { ingress.MarkOverdue(permit) })
-		operation, calledAt := o.config.Meter.StartOperation(), time.Now()
+		endCall, calledAt := o.config.Meter.StartCall(key.Title), time.Now()
 		result, err := o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
 			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(track), Index: key.Index, StoredDigests: storedDigests,
 		}, position)
 		ingress.ReleasePermit(permit, result.TransferTime)
-		// A call that the source or the store has refused stays open, like one that waits for them.
-		if code := problem.GetCode(err); err == nil || ctx.Err() != nil || code != problem.Busy && code != problem.SourceUnavailable {
-			o.config.Meter.EndOperation(operation, err == nil)
+		switch code := problem.GetCode(err); {
+		case err == nil:
+			endCall(capacity.Answered)
+		case ctx.Err() == nil && (code == problem.Busy || code == problem.SourceUnavailable):
+			endCall(capacity.Refused)
+		default:
+			endCall(capacity.Abandoned)
 		}
 		if result.CommitTime > 0 {
 			o.config.Meter.AddCommit(result.CommitTime, time.Since(calledAt))

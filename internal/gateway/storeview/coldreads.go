@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -16,11 +17,28 @@ const coldPeerTimeout = 500 * time.Millisecond
 // coldReads holds the reads from the cold tier. They have their own permits, so that a stalled tier delays no other read.
 type coldReads struct {
 	queue *ReadQueue
+	// limiter keeps the titles whose packs stall out of queue, and so out of its delay.
+	limiter *fairshare.Limiter[segment.TitleVersion]
 	// hasSucceeded is the outcome of the latest read.
 	hasSucceeded atomic.Bool
 
 	mutex      sync.Mutex
 	countByKey map[segment.Key]int
+}
+
+// titlePool is a ReadQueue as a fairshare.Pool.
+type titlePool struct{ *ReadQueue }
+
+func (p titlePool) Acquire(ctx context.Context, _ segment.TitleVersion, _ int64) error {
+	return p.AcquirePermit(ctx)
+}
+
+func (p titlePool) Release(segment.TitleVersion, int64) { p.ReleasePermit() }
+
+func (c *coldReads) initialize() {
+	c.queue, c.countByKey = NewReadQueue(maxConcurrentReads), map[segment.Key]int{}
+	c.limiter = fairshare.NewLimiter(titlePool{c.queue}, &fairshare.Stalls[segment.TitleVersion]{},
+		fairshare.StallLimits{RetryWeight: maxConcurrentReads / 4, OverflowWeight: 8 * maxConcurrentReads})
 }
 
 // addReads adds difference to the number of queued and running reads of key, and returns the sum.
@@ -60,30 +78,28 @@ func (c *coldReads) limitPeerWait(ctx context.Context, key segment.Key) (context
 type readPermit struct {
 	view *View
 	key  segment.Key
-	// queue is nil while the read holds no permit.
-	queue *ReadQueue
+	// With isCold the read has left View.readQueue. coldPermit is nil until it is granted.
+	isCold     bool
+	coldPermit *fairshare.Permit[segment.TitleVersion]
 }
 
-func (p *readPermit) moveToColdQueue(ctx context.Context) error {
+func (p *readPermit) moveToColdQueue(ctx context.Context) (err error) {
 	cold := &p.view.coldReads
 	cold.addReads(p.key, 1)
-	p.queue.ReleasePermit()
-	p.queue = nil
-	err := cold.queue.AcquirePermit(ctx)
-	if err == nil {
-		p.queue = cold.queue
-	}
+	p.view.readQueue.ReleasePermit()
+	p.isCold = true
+	p.coldPermit, err = cold.limiter.AcquirePermit(ctx, p.key.Title, 1, nil)
 	return err
 }
 
 func (p *readPermit) finishRead(readErr error) {
-	if p.queue != p.view.readQueue {
-		p.view.coldReads.addReads(p.key, -1)
+	if !p.isCold {
+		p.view.readQueue.ReleasePermit()
+		return
 	}
-	if p.queue == p.view.coldReads.queue {
+	p.view.coldReads.addReads(p.key, -1)
+	if p.coldPermit != nil {
 		p.view.coldReads.hasSucceeded.Store(readErr == nil)
-	}
-	if p.queue != nil {
-		p.queue.ReleasePermit()
+		p.coldPermit.Release(readErr == nil)
 	}
 }

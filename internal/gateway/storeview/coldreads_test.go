@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,5 +60,31 @@ func TestStalledColdTierDelaysNoOtherRead(t *testing.T) {
 		_, err := title.Fetch(ctx, segment.Key{Track: segment.Track720p}, nil)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, requester.Counters.PeerReads.Load())
+	})
+}
+
+// stalledTitleStore has all objects in a cold tier that answers only for the zero title.
+type stalledTitleStore struct{ Store }
+
+func (stalledTitleStore) Get(ctx context.Context, key segment.Key) (storeclient.Object, error) {
+	if storeclient.RunPackedReadHook(ctx) == nil && key.Title != (segment.TitleVersion{}) {
+		<-ctx.Done()
+	}
+	return storeclient.Object{Data: []byte("packed")}, ctx.Err()
+}
+
+func TestStalledPacksOfOneTitleDelayNoOtherTitle(t *testing.T) {
+	view := New(Config{
+		CacheBytes: 1 << 20, Store: stalledTitleStore{}, NewWatcher: func(func(model.Event)) Watcher { return subscriptionSet{} },
+	})
+	synctest.Test(t, func(t *testing.T) {
+		for index := range uint32(4 * maxConcurrentReads) {
+			go func() { _, _ = view.readStored(t.Context(), segment.TitleVersion{Version: 1}.Key(0, index), nil) }()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := view.readStored(ctx, segment.Key{}, nil)
+		require.NoError(t, err)
 	})
 }

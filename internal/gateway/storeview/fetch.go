@@ -213,7 +213,7 @@ func (v *View) readStored(ctx context.Context, key segment.Key, entry *model.Ent
 	if err := v.readQueue.AcquirePermit(ctx); err != nil {
 		return stored, err
 	}
-	permit := &readPermit{view: v, key: key, queue: v.readQueue}
+	permit := &readPermit{view: v, key: key}
 	readContext := storeclient.WithPackedReadHook(ctx, func() error { return permit.moveToColdQueue(ctx) })
 	if entry != nil {
 		stored, err = v.store.Read(readContext, *entry)

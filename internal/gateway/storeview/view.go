@@ -112,7 +112,7 @@ func New(config Config) *View {
 	}
 	view.Stages = stage.NewHistogram("playhead_gateway_stage_seconds",
 		"Time that a request for a title, or the fetch of a segment, spends in a stage.", stage.Title, stage.RemuxTransfer)
-	view.coldReads.queue, view.coldReads.countByKey = NewReadQueue(maxConcurrentReads), map[segment.Key]int{}
+	view.coldReads.initialize()
 	for offset := range view.stripes {
 		view.stripes[offset].titles = map[segment.TitleVersion]*Title{}
 	}

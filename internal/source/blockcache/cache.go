@@ -87,7 +87,7 @@ type Cache struct {
 	// transient is set by WithTransientCache.
 	transient *transientState
 	// loadingBytes bounds the memory of loads in progress, which eviction cannot free.
-	loadingBytes *fairshare.Semaphore[string]
+	loadingBytes *fairshare.Limiter[string]
 
 	mutex sync.Mutex
 	// entries is keyed by the first block of each entry, and entryByBlock by all.
@@ -98,8 +98,9 @@ type Cache struct {
 // New returns a cache of maxBytes. A sequential reader has up to readAheadBytes loading in parallel.
 func New(maxBytes, readAheadBytes int64) *Cache {
 	cache := &Cache{
-		maxBytes: maxBytes, readAheadBytes: readAheadBytes, loadingBytes: fairshare.NewSemaphore[string](maxBytes),
-		entryByBlock: map[blockKey]*entry{},
+		maxBytes: maxBytes, readAheadBytes: readAheadBytes, entryByBlock: map[blockKey]*entry{},
+		loadingBytes: fairshare.NewLimiter(fairshare.NewSemaphore[string](maxBytes), &fairshare.Stalls[string]{},
+			fairshare.StallLimits{RetryWeight: maxBytes / 4, OverflowWeight: maxBytes / 2}),
 	}
 	cache.entries = NewLRU(maxBytes, (*entry).Length, func(key blockKey, removed *entry) {
 		for ; key.start < removed.End; key.start += BlockBytes {
@@ -271,9 +272,9 @@ func (v contentView) addEntryLocked(start, end int64, referenceCount int32) *ent
 func (v contentView) loadEntry(ctx context.Context, target *entry) {
 	defer close(target.isLoaded)
 	defer target.releaseReference()
-	_ = v.loadingBytes.Acquire(ctx, v.contentID, target.Length()) // ctx is never cancelled.
-	defer v.loadingBytes.Release(v.contentID, target.Length())
-	if target.data, target.err = v.content.LoadBlocks(ctx, target.Range); target.err != nil {
+	permit, _ := v.loadingBytes.AcquirePermit(ctx, v.contentID, target.Length(), nil) // ctx is never cancelled.
+	target.data, target.err = v.content.LoadBlocks(ctx, target.Range)
+	if permit.Release(target.err == nil); target.err != nil {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		v.entries.Remove(blockKey{v.contentID, target.Start})

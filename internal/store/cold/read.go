@@ -8,6 +8,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source/objectstore"
@@ -34,6 +35,11 @@ func newTableCache() *otter.Cache[model.Pack, *table] {
 			return uint32(len(decoded.encoded) + 8*cap(decoded.rows) + recordBytes*(1+len(decoded.listedPacks)))
 		},
 	})
+}
+
+func newReadLimiter() *fairshare.Limiter[model.PackName] {
+	return fairshare.NewLimiter(fairshare.NewSemaphore[model.PackName](maxConcurrentReads), &fairshare.Stalls[model.PackName]{},
+		fairshare.StallLimits{RetryWeight: maxConcurrentReads / 4, OverflowWeight: 4 * maxConcurrentReads})
 }
 
 // CompleteEntry returns a packed entry with the fields from the table of its pack. Its Pack is not a list.
@@ -75,10 +81,11 @@ func (t *Tier) readPack(
 ) error {
 	reachability := t.reachability.Load()
 	err := t.callWhileReachable(ctx, readTimeout, func(ctx context.Context) error {
-		if err := t.concurrentReads.Acquire(ctx, 1); err != nil {
+		permit, err := t.concurrentReads.AcquirePermit(ctx, packed.Pack.PackName, 1, nil)
+		if err != nil {
 			return err
 		}
-		defer t.concurrentReads.Release(1)
+		defer func() { permit.Release(err == nil) }()
 		row, err := t.findRow(ctx, &packed, skipsCache)
 		if err == nil {
 			err = useRow(ctx, row)

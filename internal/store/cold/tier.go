@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
@@ -83,7 +84,7 @@ type Tier struct {
 	index           *index.Index
 	objects         objectstore.Store
 	tables          *otter.Cache[model.Pack, *table]
-	concurrentReads *semaphore.Weighted
+	concurrentReads *fairshare.Limiter[model.PackName]
 	metrics         metrics
 	// markerGate protects foundMarker.
 	markerGate  *semaphore.Weighted
@@ -164,7 +165,7 @@ func New(config Config) (*Tier, error) {
 	})
 	t := &Tier{
 		Config: config, index: config.Consensus.GetIndex(), objects: objects, tables: newTableCache(),
-		concurrentReads: semaphore.NewWeighted(maxConcurrentReads), markerGate: semaphore.NewWeighted(1),
+		concurrentReads: newReadLimiter(), markerGate: semaphore.NewWeighted(1),
 	}
 	if t.reachability.Store(newReachability(0)); config.Location == "" {
 		t.reachability.Load().cancel(errNotConfigured)

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/dimora/playhead/internal/encoder"
+	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -28,6 +29,13 @@ const minTaskBytes = publishQueueBytes / 256
 
 func scaleBudget(size int64, limit memory.Limit) int64 {
 	return cmp.Or(limit, math.MaxInt64).FitSize(size, fullBudgetLimit/size)
+}
+
+// newRemuxBudget gives stalled titles further memory, most of which a remux allocates only after its read.
+func newRemuxBudget(limit memory.Limit) *fairshare.Limiter[string] {
+	capacity := scaleBudget(remuxBytes, limit)
+	return fairshare.NewLimiter(fairshare.NewSemaphore[string](capacity), &fairshare.Stalls[string]{},
+		fairshare.StallLimits{RetryWeight: capacity / 4, OverflowWeight: capacity})
 }
 
 // computeCacheBytes returns slotBytes for each slot, or 1/limitDivisor of the memory limit if that is less.

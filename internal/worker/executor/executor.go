@@ -140,7 +140,7 @@ type Executor struct {
 	// remuxCount is the number of remuxes in progress.
 	remuxCount atomic.Int64
 
-	remuxBudget     *fairshare.Semaphore[string]
+	remuxBudget     *fairshare.Limiter[string]
 	publishQueue    *semaphore.Weighted
 	digestOffers    *semaphore.Weighted
 	publishes       sync.WaitGroup
@@ -154,7 +154,7 @@ func New(config Config) *Executor {
 	return &Executor{
 		config: config, manifests: newManifestCache(config), indexPages: newIndexPageCache(config),
 		lastIndexes: newLastIndexCache(), bypassedManifests: newBypassCache(),
-		remuxBudget:    fairshare.NewSemaphore[string](scaleBudget(remuxBytes, config.MemoryLimit)),
+		remuxBudget:    newRemuxBudget(config.MemoryLimit),
 		publishQueue:   semaphore.NewWeighted(scaleBudget(publishQueueBytes, config.MemoryLimit)),
 		digestOffers:   semaphore.NewWeighted(maxDigestOfferCount),
 		publishContext: publishContext, cancelPublishes: cancel, scanStates: newScanStateCache(config.MemoryLimit),

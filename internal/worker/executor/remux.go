@@ -54,11 +54,11 @@ func (e *Executor) Remux(
 		e.remuxCount.Add(1)
 		defer e.remuxCount.Add(-1)
 		trace.EnterStage(stage.RemuxQueue)
-		weight := e.computeRemuxWeight(job)
-		if err := e.remuxBudget.Acquire(ctx, title.ID, weight); err != nil {
+		permit, err := e.remuxBudget.AcquirePermit(ctx, title.ID, e.computeRemuxWeight(job), trace.GetSourceWaitTime)
+		if err != nil {
 			return err
 		}
-		defer e.remuxBudget.Release(title.ID, weight)
+		defer func() { permit.Release(err == nil) }()
 		trace.EnterStage(stage.Remux)
 		readContext, releaseBlocks := blockcache.WithTransientCache(ctx)
 		defer releaseBlocks()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -293,13 +294,14 @@ func (c *remuxCall) recordResponse(member *worker, response *workerpb.RemuxRespo
 func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *workerpb.RemuxResponse, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startTime := time.Now()
+	startTime, wasStalled := time.Now(), c.pool.stalls.IsMarked(c.key.Title)
 	c.recordRequest(member)
 	defer func() {
 		if response != nil {
 			c.recordResponse(member, response)
 		}
-		if !response.GetIsDeclined() {
+		// The repeated wait of a stalled title says nothing about the worker.
+		if !response.GetIsDeclined() && (!wasStalled || len(response.GetSegments()) > 0) {
 			c.pool.recordLatency(member, time.Since(startTime))
 		}
 	}()
@@ -309,13 +311,21 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 			cancel()
 		}
 	}).Stop()
-	if err := member.callPermits.Acquire(ctx, c.key.Title, 1); err != nil {
+	var hasResponse atomic.Bool
+	permit, err := member.callPermits.AcquirePermit(ctx, c.key.Title, 1, func() time.Duration {
+		if hasResponse.Load() {
+			return 0
+		}
+		return math.MaxInt64
+	})
+	if err != nil {
 		return nil, err
 	}
-	defer member.callPermits.Release(c.key.Title, 1)
 	trace, sentAt := stage.GetTrace(ctx), time.Now()
-	callContext, endTransfer := c.traceTransfer(ctx)
-	response, err := member.callRemux(callContext, c.buildRequest())
+	callContext, endTransfer := c.traceTransfer(
+		httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { hasResponse.Store(true) }}))
+	response, err = member.callRemux(callContext, c.buildRequest())
+	permit.Release(err == nil && response.GetFailure() == nil && !response.GetIsDeclined())
 	if bodyTime := endTransfer(); response.GetStagesUs() != nil {
 		times, callTime := stage.DecodeTimes(response.GetStagesUs()), time.Since(sentAt)
 		trace.AddRemux(times, callTime)

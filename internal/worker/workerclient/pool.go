@@ -29,6 +29,8 @@ const (
 	reconnectInterval = 500 * time.Millisecond
 	// maxCallsPerWorker bounds the responses that wait in a worker's memory for a congested link.
 	maxCallsPerWorker = 32
+	// maxStalledCallsPerWorker bounds the calls that no longer count for that, because no response has started.
+	maxStalledCallsPerWorker = 16 * maxCallsPerWorker
 	// assumedGatewayCount applies until the first call of SetGateways.
 	assumedGatewayCount = 1024
 )
@@ -60,6 +62,8 @@ type Pool struct {
 	silentCheckCount atomic.Int64
 	// failedWorkers holds the workers that failed to build a segment. Its next request goes to others first.
 	failedWorkers *otter.Cache[segment.Key, []*worker]
+	// stalls is common to all workers, so that an answer from any of them ends the stall of a title.
+	stalls fairshare.Stalls[segment.TitleVersion]
 
 	mutex   sync.RWMutex
 	workers map[string]*worker
@@ -79,7 +83,7 @@ type worker struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	addressHash uint64
-	callPermits *fairshare.Semaphore[segment.TitleVersion]
+	callPermits *fairshare.Limiter[segment.TitleVersion]
 	latestCall  atomic.Pointer[latencySample]
 	// answerCount counts the segments that the worker has copied.
 	answerCount atomic.Int64
@@ -118,7 +122,8 @@ func (p *Pool) addMemberLocked(address string) {
 	p.workers[address] = &worker{
 		remuxes: p.transport.NewHTTPTransport(maxCallsPerWorker), lifetime: lifetime, endLifetime: endLifetime,
 		address: address, connection: connection, addressHash: segment.HashTitle(address),
-		callPermits: fairshare.NewSemaphore[segment.TitleVersion](maxCallsPerWorker),
+		callPermits: fairshare.NewLimiter(fairshare.NewSemaphore[segment.TitleVersion](maxCallsPerWorker), &p.stalls,
+			fairshare.StallLimits{RetryWeight: maxCallsPerWorker / 2, OverflowWeight: maxStalledCallsPerWorker}),
 	}
 }
 

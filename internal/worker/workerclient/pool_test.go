@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -265,6 +266,19 @@ func TestStalledTitleLeavesCallsToOtherTitles(t *testing.T) {
 	stalled := schedulerpb.EncodeTitleRef(segment.NewTitleRef(stalledTitleID, "revision", "profile", 0))
 	for index := range uint32(2 * maxCallsPerWorker) {
 		go func() { _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{Title: stalled, Index: index}, 0) }()
+	}
+	time.Sleep(300 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := pool.Remux(ctx, &workerpb.RemuxRequest{}, 0)
+	require.NoError(t, err)
+}
+
+func TestManyStalledTitlesLeaveCallsToOtherTitles(t *testing.T) {
+	pool := startPool(t, 1)
+	for number := range 2 * maxCallsPerWorker {
+		stalled := schedulerpb.EncodeTitleRef(segment.NewTitleRef(stalledTitleID, strconv.Itoa(number), "profile", 0))
+		go func() { _, _ = pool.Remux(t.Context(), &workerpb.RemuxRequest{Title: stalled}, 0) }()
 	}
 	time.Sleep(300 * time.Millisecond)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
