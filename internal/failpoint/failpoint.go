@@ -108,6 +108,7 @@ const (
 	UnconfirmedNodeFillsDisk    Name = "unconfirmed-node-fills-disk"
 	RestoreReusesTerms          Name = "restore-reuses-terms"
 	AddedQuorumIgnoresRestore   Name = "added-quorum-ignores-restore"
+	GenerationNeedsStartedNode  Name = "generation-needs-started-node"
 	RemovedNodeCopiesLog        Name = "removed-node-copies-log"
 	VoterIgnoresRefusals        Name = "voter-ignores-refusals"
 )

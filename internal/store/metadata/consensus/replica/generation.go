@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/dimora/playhead/api/consensuspb"
 	"github.com/dimora/playhead/internal/failpoint"
 	"github.com/dimora/playhead/internal/store/model"
 )
@@ -26,6 +27,19 @@ func (r *Replica) getGeneration() uint64 {
 
 func (r *Replica) isEarlierGeneration(id model.NodeID, generation uint64) bool {
 	return generation < r.state.Generations[id] && !failpoint.IsActive(failpoint.DiskOfEarlierGeneration)
+}
+
+// handleGenerationRefusal believes a node that has started, or a majority. Another may have missed a restore.
+// After a restart of all nodes none can start, because their poll waits for the ID of this one.
+func (r *Replica) handleGenerationRefusal(message *consensuspb.Message) {
+	hasMajority := false
+	if c := r.recovery; c != nil && !failpoint.IsActive(failpoint.GenerationNeedsStartedNode) {
+		c.laterGenerationNodes |= model.NewNodeSet(getSender(message))
+		hasMajority = c.laterGenerationNodes.HasMajorityOf(c.getConfiguredNodes())
+	}
+	if message.GetIncarnation() > 0 || hasMajority {
+		r.err = ErrEarlierGeneration
+	}
 }
 
 // endBlankState makes the log count in polls, for the current generation of this node's ID.

@@ -113,9 +113,7 @@ func (r *Replica) handleRefusal(message *consensuspb.Message) {
 	case r.incarnation == 0 && r.isUnverified(message):
 		r.pollAgainIfLeaderless()
 	case refusal.GetCause() == consensuspb.Refusal_EARLIER_GENERATION:
-		if message.GetIncarnation() > 0 { // Otherwise the sender may have missed a restore.
-			r.err = ErrEarlierGeneration
-		}
+		r.handleGenerationRefusal(message)
 	case refusal.GetCause() == consensuspb.Refusal_SUPERSEDED:
 		r.err = ErrSuperseded
 	case refusal.GetCause() == consensuspb.Refusal_EXPELLED:

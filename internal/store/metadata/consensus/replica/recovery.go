@@ -29,6 +29,8 @@ type recovery struct {
 	foreignNodes model.NodeSet
 	// callerNodes have treated this node as a member, or have a cluster ID and contacted it while it had none.
 	callerNodes model.NodeSet
+	// laterGenerationNodes have refused the directory as that of a removed node.
+	laterGenerationNodes model.NodeSet
 	// duplicateTick is the time of the first refusal as a duplicate, or 0.
 	duplicateTick int
 

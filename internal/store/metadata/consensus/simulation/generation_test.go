@@ -66,12 +66,12 @@ func (p *process) checkGeneration() {
 	}
 }
 
-// removeLastNodes removes all nodes after the first memberCount.
-func (sim *cluster) removeLastNodes(memberCount int) *injector {
+// removeLastNodes removes all nodes after the first three.
+func (sim *cluster) removeLastNodes() *injector {
 	members := newNodeSet(sim.listNodesFromLeader()...)
 	i := &injector{cluster: sim, members: members, targetMembers: members}
 	sim.scheduleRepeatedly(50*time.Millisecond, time.Hour, i.advanceMembership)
-	for _, removed := range sim.nodes[memberCount:] {
+	for _, removed := range sim.nodes[3:] {
 		i.removeMember(removed)
 		sim.requireProgress("a removal", i.isSettled)
 	}
@@ -82,7 +82,7 @@ func (sim *cluster) removeLastNodes(memberCount int) *injector {
 func TestScenarioOldDisksRecordNewMembersAsRemoved(t *testing.T) {
 	for _, isThirdNodeCutOff := range []bool{false, true} {
 		_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
-			i, nodes := sim.removeLastNodes(3), sim.nodes
+			i, nodes := sim.removeLastNodes(), sim.nodes
 			oldDisks := []*vfs.MemFS{cloneDisk(nodes[0].disk), cloneDisk(nodes[1].disk)}
 			if isThirdNodeCutOff {
 				sim.isolateNodes(newNodeSet(nodes[2]))
@@ -120,10 +120,25 @@ func TestScenarioOldDisksRecordNewMembersAsRemoved(t *testing.T) {
 
 func TestScenarioDiskOfARemovedNodeCannotTakeItsIDBack(t *testing.T) {
 	sim, violation := simulate(1, 4, discardLogger, func(sim *cluster) {
-		i, reused := sim.removeLastNodes(3), sim.nodes[3]
+		i, reused := sim.removeLastNodes(), sim.nodes[3]
 		removedDisk := cloneDisk(reused.disk)
 		i.reuseRemovedID(reused)
 		sim.requireProgress("an addition", i.isSettled)
+		reused.restartWithDisk(removedDisk)
+		i.healAndCheck()
+	})
+	require.NoError(t, violation)
+	require.Equal(t, 1, sim.coverage["refused earlier generation"])
+}
+
+func TestScenarioDiskOfARemovedNodeIsRefusedWhenAllNodesStart(t *testing.T) {
+	sim, violation := simulate(1, 4, discardLogger, func(sim *cluster) {
+		i, reused := sim.removeLastNodes(), sim.nodes[3]
+		removedDisk := cloneDisk(reused.disk)
+		i.reuseRemovedID(reused)
+		sim.requireProgress("an addition", i.isSettled)
+		sim.runFor(time.Second)
+		i.crashAllNodes(nil)
 		reused.restartWithDisk(removedDisk)
 		i.healAndCheck()
 	})

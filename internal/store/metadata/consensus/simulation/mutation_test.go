@@ -29,6 +29,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.SilenceEndsTransfer, failpoint.PartitionEndsSnapshot, failpoint.ResumeAssumesFastLink,
 	failpoint.ResumeOpensCheckpoint, failpoint.RemovedNodeCopiesLog, failpoint.BlankHalfContinues,
 	failpoint.UnconfirmedNodeFillsDisk, failpoint.RestoreReusesTerms, failpoint.AddedQuorumIgnoresRestore,
+	failpoint.GenerationNeedsStartedNode,
 	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder, failpoint.ReplacedProcessCounts,
 }
 

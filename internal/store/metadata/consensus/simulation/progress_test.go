@@ -72,7 +72,7 @@ func TestScenarioOnlyAnAdvancingPeerDelaysAnErasure(t *testing.T) {
 
 func TestScenarioRemovedNodeCopiesNoLaterEntries(t *testing.T) {
 	_, violation := simulate(1, 4, discardLogger, func(sim *cluster) {
-		sim.removeLastNodes(3)
+		sim.removeLastNodes()
 		lastIndex := sim.nodes[3].process.storage.Log.GetMetadata().Last.Index
 		sim.commitTitle(sim.nodes[0], 1)
 		sim.runFor(time.Second)
