@@ -1,5 +1,5 @@
 /** @import {default as Hls, CapLevelController, HlsConfig, FragmentLoaderConstructor, Loader, LoaderContext} from "hls.js" */
-/** @import {FragmentLoaderContext, LoaderCallbacks} from "hls.js" */
+/** @import {FragmentLoaderContext, LevelDetails, LoaderCallbacks} from "hls.js" */
 import { isTransientStatus } from "./api.js";
 import { findLevel } from "./hls-tracks.js";
 
@@ -22,11 +22,16 @@ export function createHlsConfig(hlsClass, dropTrack) {
     /** @param {Parameters<Loader<LoaderContext>["load"]>} parameters */
     load(...parameters) {
       const [context, config, callbacks] = parameters;
-      const isSubtitleSegment = /** @type {FragmentLoaderContext} */ (context).frag.type === "subtitle";
-      const { onError, ...others } = isSubtitleSegment ? this.#interceptTransientErrors(callbacks) : callbacks;
+      const { frag } = /** @type {FragmentLoaderContext} */ (context);
+      const { onError, ...others } = frag.type === "subtitle" ? this.#interceptTransientErrors(callbacks) : callbacks;
       super.load(context, config, {
         ...others,
-        onError: (...details) => (dropTrack?.(/** @type {XMLHttpRequest} */ (details[2])) ? this.abort() : onError(...details)),
+        onError: (...details) => {
+          if (!dropTrack?.(/** @type {XMLHttpRequest} */ (details[2]))) return onError(...details);
+          // hls.js would abort the init segment for that of the next track, and thereby the next track's first segment.
+          frag.initSegment?.loader?.abort();
+          return this.abort();
+        },
       });
       const { loading } = this.stats;
       Object.defineProperty(loading, "start", { get: () => loading.first || performance.now(), set() {} });
@@ -56,6 +61,7 @@ export function createHlsConfig(hlsClass, dropTrack) {
   return {
     capLevelController: createCapController(hlsClass),
     fLoader: /** @type {FragmentLoaderConstructor} */ (/** @type {unknown} */ (TransferTimeLoader)),
+    streamController: createStreamController(hlsClass),
     // The bandwidth test starts on the lowest rendition, so the start would wait for two cold renditions.
     testBandwidth: false,
     startLevel: -1,
@@ -63,6 +69,27 @@ export function createHlsConfig(hlsClass, dropTrack) {
     capLevelToPlayerSize: true,
     // Requests stay within the soon window.
     maxMaxBufferLength: 30,
+  };
+}
+
+/**
+ * With B-frames, hls.js moves all segments but the first by the reorder delay. That leaves a gap after the first.
+ * The result is undefined before hls.js 1.7, whose controller cannot be replaced.
+ * @param {typeof Hls} hlsClass
+ */
+function createStreamController(hlsClass) {
+  const { streamController } = hlsClass.DefaultConfig;
+  return streamController && class GaplessStreamController extends streamController {
+    /**
+     * Extends the first segment to the start of the second. hls.js would load nothing after a seek into that gap.
+     * @param {number} position
+     * @param {LevelDetails} details
+     */
+    getNextFragment(position, details) {
+      const [first, second] = details.fragments;
+      if (second && second.start > first.end) first.setDuration(second.start - first.start);
+      return super.getNextFragment(position, details);
+    }
   };
 }
 

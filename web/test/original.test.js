@@ -1,9 +1,10 @@
 // Checks the frames that players present. Each title shows its frame number as bars, least significant bit on the left.
 /** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { createPage, seekVideo } from "./browser.js";
+import { createPage, seekVideo, waitForPosition } from "./browser.js";
 import { createFirefoxPage } from "./firefox.js";
 import { openStockPlayer } from "./stock-players.js";
 
@@ -13,6 +14,9 @@ const FRAME_SECONDS = 1001 / 30000;
 const ORIGINAL_HEIGHT = 432;
 // The first, second and last frames of segments, and frames within long GOPs.
 const SEEK_FRAMES = [1500, 240, 239, 1081, 73, 720, 1333, 1];
+// This frame of short-gop.mkv follows the start of the second segment by less than the reorder delay.
+const SECOND_SEGMENT_FRAME = 73;
+const STUCK_SEEK_TIMEOUT_MS = 5000;
 // A mixed segment boundary freezes the picture for seconds. The default leaves room for a loaded machine.
 const MAX_FREEZE_SECONDS = Number(process.env.MAX_FREEZE_SECONDS ?? 1.5);
 const SWITCH_COUNT = Number(process.env.SWITCH_COUNT ?? 2);
@@ -21,11 +25,20 @@ const SWITCH_COUNT = Number(process.env.SWITCH_COUNT ?? 2);
 /** @type {Record<string, (height: number) => string>} */
 const SWITCH_SCRIPTS = {
   "hls.js": (height) => `player.nextLevel = player.levels.findIndex((level) => level.height === ${height})`,
-  Shaka: (height) => `
-    player.configure({ abr: { enabled: false } });
-    player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === ${height}));`,
+  Shaka: (height) => `player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === ${height}))`,
 };
-const PLAYER_SETTINGS = { "hls.js": {}, Shaka: { abr: { useNetworkInformation: false, defaultBandwidthEstimate: 1e7 } } };
+// Shaka selects its first variant and keeps it. On a loaded machine, its bandwidth estimate can fall below the original.
+const PLAYER_SETTINGS = {
+  "hls.js": {}, Shaka: { abr: { enabled: false, useNetworkInformation: false, defaultBandwidthEstimate: 1e7 } },
+};
+
+/** Returns the duration of the first segment of the original, in seconds. @param {string} title */
+async function fetchFirstSegmentDuration(title) {
+  const fetchText = async (/** @type {URL} */ url) => (await fetch(url)).text();
+  const url = new URL(`/v1/titles/${title}/original.m3u8`, process.env.GATEWAY_URL);
+  const playlist = await fetchText(new URL(String((await fetchText(url)).match(/^\S+\/original\/playlist\S+/m)), url));
+  return Number(playlist.match(/#EXTINF:([\d.]+)/)?.[1]);
+}
 
 /**
  * Opens a title, and records each presented frame in window.presented.
@@ -33,12 +46,14 @@ const PLAYER_SETTINGS = { "hls.js": {}, Shaka: { abr: { useNetworkInformation: f
  * @param {keyof typeof PLAYER_SETTINGS | "built-in"} player
  * @param {string} title
  */
-async function openTitle(page, player, title) {
+async function recordTitle(page, player, title) {
   if (player === "built-in") {
     await page.goto(`/?title=${title}`);
   } else {
     await openStockPlayer(page, player, `/v1/titles/${title}/playlist.m3u8`, PLAYER_SETTINGS[player]);
   }
+  // Firefox drops the frame callbacks of an element that gets a source.
+  await page.waitForFunction(() => document.querySelector("video")?.readyState);
   await page.$eval("video", (video) => {
     const bitCount = 12;
     const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(bitCount, 1).getContext("2d"));
@@ -51,7 +66,40 @@ async function openTitle(page, player, title) {
       video.requestVideoFrameCallback(recordFrame);
     });
   });
+}
+
+/** Is recordTitle, and waits until the original plays. @param {Parameters<typeof recordTitle>} parameters */
+async function openTitle(...parameters) {
+  const [page, player, title] = parameters;
+  await recordTitle(...parameters);
   await waitForHeight(page, ORIGINAL_HEIGHT);
+  // A stock hls.js needs the second segment before it seeks: see seekToUnbufferedSecondSegment.
+  if (player === "hls.js") await waitForBufferEnd(page, await fetchFirstSegmentDuration(title) + 1);
+}
+
+/**
+ * Seeks to a late frame while the second segment is withheld, and then to SECOND_SEGMENT_FRAME.
+ * @param {Page} page
+ * @param {"hls.js" | "built-in"} player
+ */
+async function seekToUnbufferedSecondSegment(page, player) {
+  let isWithheld = true;
+  await page.route(/(original|aligned)\/1\.m4s/, (route) => isWithheld || route.continue());
+  await recordTitle(page, player, "short-gop.mkv");
+  await waitForPosition(page, 0);
+  await page.$eval("video", (video) => video.pause());
+  await seekVideo(page, (SEEK_FRAMES[0] + 0.5) * FRAME_SECONDS);
+  await waitForFrame(page, -1, "number", SEEK_FRAMES[0]);
+  isWithheld = false;
+  await seekVideo(page, (SECOND_SEGMENT_FRAME + 0.5) * FRAME_SECONDS);
+}
+
+/** @param {Page} page @param {number} seconds */
+async function waitForBufferEnd(page, seconds) {
+  for (const deadline = Date.now() + TIMEOUT_MS; ; await setTimeout(POLL_INTERVAL_MS)) {
+    if (await page.$eval("video", (video) => video.buffered.end(0)) > seconds) return;
+    assert.ok(Date.now() < deadline, `the buffer ends before ${seconds} s`);
+  }
 }
 
 /**
@@ -143,8 +191,6 @@ describe("originals", { concurrency: true }, () => {
       test(`${player} starts on the original of ${title} and seeks exactly`, async (testContext) => {
         const page = await createPage(testContext);
         await openTitle(page, player, title);
-        // On a loaded machine, Shaka's bandwidth estimate can fall below the original.
-        if (player === "Shaka") await page.evaluate(SWITCH_SCRIPTS[player](ORIGINAL_HEIGHT));
         await checkSeeks(page);
       });
     }
@@ -155,4 +201,21 @@ describe("originals", { concurrency: true }, () => {
       await checkSeeks(page);
     });
   }
+});
+
+describe("the built-in player", { concurrency: true }, () => {
+  test("seeks back to the start of an unbuffered second segment", async (testContext) => {
+    const page = await createPage(testContext);
+    await seekToUnbufferedSecondSegment(page, "built-in");
+    await waitForFrame(page, -1, "number", SECOND_SEGMENT_FRAME);
+  });
+
+  test("differs in that from a stock hls.js, whose known bug goes to KNOWN_BUG_FILE", async (testContext) => {
+    const page = await createPage(testContext);
+    await seekToUnbufferedSecondSegment(page, "hls.js");
+    await setTimeout(STUCK_SEEK_TIMEOUT_MS);
+    if (process.env.KNOWN_BUG_FILE && await page.$eval("video", (video) => video.seeking)) {
+      writeFileSync(process.env.KNOWN_BUG_FILE, `the seek has not ended after ${STUCK_SEEK_TIMEOUT_MS} ms`);
+    }
+  });
 });

@@ -109,6 +109,14 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
       "Auto (" + video.videoHeight + "p),English (Stereo),Off"`);
   });
 
+  test("leaves a damaged original whose init segment is still loading", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route(/original\/init\.mp4/, () => {});
+    await page.route(/original\/\d+\./, (route) => route.fulfill({ status: 422, json: { detail: "damaged" } }));
+    await page.goto("/?title=film.mkv");
+    await waitForPosition(page, 0);
+  });
+
   test("requests no video again when the subtitles are damaged", async (testContext) => {
     const page = await createPage(testContext);
     await page.route(/subtitles-0\/\d+\./, (route) => route.fulfill({ status: 422, json: { detail: "damaged" } }));
