@@ -4,9 +4,11 @@ One file for each key decision, with the options tried, their figures and the wr
 
 Each `bugs/NAME.md` records one bug or suspicion: who found it, its cause, the fix or the failed attempts, its cost and its test.
 The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists the open bugs.
+Some files describe features that [only abf16724 has](recovered-work.md#what-only-abf16724-has).
 
 | File | Decision |
 |---|---|
+| [aac-layouts](aac-layouts.md) | How the channels of a raw AAC frame are found without a decoder |
 | [access](access.md) | Tokens and mutual TLS |
 | [access-test](access-test.md) | An independent test of tokens, the S3 client and shared title lists |
 | [admission](admission.md) | Admission by sustained cost, before the ledger |
@@ -116,6 +118,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [source-size-rendition](source-size-rendition.md) | A top rendition at the size of the source |
 | [split-encodes](split-encodes.md) | Splitting urgent segments across workers |
 | [split-planner](split-planner.md) | Late arrivals, the planner of splits, and reserved multi-core workers |
+| [stalled-titles](stalled-titles.md) | A bounded share for all stalled titles together |
 | [stalls-and-failover](stalls-and-failover.md) | Why a stall outlasted itself, and when viewers leave a gateway |
 | [start-audit](start-audit.md) | A start audits only what changed, and repairs use the spare capacity |
 | [stock-players](stock-players.md) | Estimating the playhead of a stock player |
@@ -142,6 +145,7 @@ The testers are models. [docs/known-issues.md](../docs/known-issues.md) lists th
 | [trustworthy-ci](trustworthy-ci.md) | Why CI failed by chance, its report, and the cores of the tests |
 | [unchanged-frames](unchanged-frames.md) | Repeating still pictures, and what limits the speed of a job |
 | [upgrades](upgrades.md) | Upgrades without reviews |
+| [version-life-cycle](version-life-cycle.md) | When a version ends, and the model test of that rule |
 | [viewer-experience](viewer-experience.md) | Stage times, players' reports and a truthful status |
 | [viewer-test](viewer-test.md) | An independent test of previews, chapters, embedding and reported experience |
 | [web-player](web-player.md) | The player: hls.js against segments that do not exist yet |
