@@ -11,7 +11,7 @@ paths:
   /v1/titles:
     get:
       operationId: listTitles
-      summary: List, browse or search titles, or look one up by name. Requires an operator token.
+      summary: List, browse or search titles, or look one up by name. Requires an operator token, unless a directory token or a public directory covers the request.
       parameters:
         - name: limit
           in: query

@@ -28,7 +28,7 @@ const maxPreallocatedBytes = 64 << 20
 type SegmentRequest struct {
 	// URL is a result of Track.FormatSegmentURL, or Track.InitURL.
 	URL string
-	// SessionID is empty for a request outside any session, which is must demand.
+	// SessionID is empty for a request outside any session, which is must demand within the client's quota.
 	SessionID string
 	// CMCD, if set, is a CTA-5004 key list such as "bl=12000,su".
 	CMCD string
