@@ -21,10 +21,13 @@ type retry struct {
 func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool {
 	failed := held.track.pending[index].failure
 	t.retries = slices.DeleteFunc(t.retries, func(listed retry) bool { return listed.failure == failed })
-	if code := problem.GetCode(failed.err); code == problem.StoreFull || code == problem.Busy {
+	code := problem.GetCode(failed.err)
+	if code == problem.StoreFull || code == problem.Busy {
 		return false
 	}
-	if problem.GetCode(failed.err) == problem.IncompleteProbe && !slices.Contains(failed.incompleteProbers, held.holder) {
+	// A confirming probe fails with SourceDamaged if nothing plays without the chunk.
+	lacksChunk := code == problem.IncompleteProbe || code == problem.SourceDamaged && failed.incompleteProbers != nil
+	if lacksChunk && !slices.Contains(failed.incompleteProbers, held.holder) {
 		failed.incompleteProbers = append(failed.incompleteProbers, held.holder)
 		failed.confirmationDeadline = t.now + t.tuning.ConfirmationTimeout
 	}
@@ -32,7 +35,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 	if !slices.Contains(failed.workers, held.holder) {
 		failed.workers = append(failed.workers, held.holder)
 	}
-	if problem.GetCode(failed.err).IsPermanent() {
+	if code.IsPermanent() {
 		if !slices.Contains(failed.confirmingWorkers, held.holder) {
 			failed.confirmingWorkers = append(failed.confirmingWorkers, held.holder)
 		}
@@ -41,7 +44,7 @@ func (t *leaseTable) addRetry(held *lease, index uint32, isPermanent bool) bool 
 			failed.workers = slices.Clone(failed.confirmingWorkers)
 		}
 	}
-	isPermanent = isPermanent && problem.GetCode(failed.err) != problem.VersionGone // Several workers can have outdated copies.
+	isPermanent = isPermanent && code != problem.VersionGone // Several workers can have outdated copies.
 	if count := len(failed.workers); count >= t.tuning.MaxAttempts || isPermanent && count >= t.tuning.ConfirmingWorkerCount ||
 		t.pool.findTargetExcept(failed.workers...) == nil {
 		return false

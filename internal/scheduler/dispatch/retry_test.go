@@ -229,6 +229,24 @@ func TestAnotherErrorDoesNotConfirmAnIncompleteProbe(t *testing.T) {
 	require.True(t, h.reportOutcome(first, failure)[0].NeedsCompleteProbe)
 }
 
+func TestAProbeThatFailsOnDamageConfirmsAnIncompleteOne(t *testing.T) {
+	h := newSchedulerHarness(t, dispatch.Config{})
+	reportSlots := func() []claim.Claim {
+		return append(h.reportSlots(1, claim.IdleSlack), h.reportSlots(2, claim.IdleSlack)...)
+	}
+	reportSlots()
+	for claims := h.demandProbe(); h.now < 20*time.Second; claims = h.advanceTime(time.Second, reportSlots) {
+		for ; len(claims) > 0; claims = claims[1:] {
+			if claims[0].NeedsCompleteProbe {
+				claims = append(claims, h.failIncompleteProbe(claims[0])...)
+			} else {
+				claims = append(claims, h.failClaim(claims[0])...)
+			}
+		}
+	}
+	require.Equal(t, []error{errDamaged}, slices.Compact(h.failures))
+}
+
 // failIncompleteHedge returns a harness in which worker 1 has probed for 3 s, and the hedge on worker 2 has just lacked a chunk.
 func failIncompleteHedge(t *testing.T) *schedulerHarness {
 	h := newSchedulerHarness(t, dispatch.Config{})
