@@ -30,13 +30,17 @@ const (
 // quotes includes those that word processors insert.
 const quotes = `"'“”„‘’‚«»`
 
+const quotedValue = `[` + quotes + `].*?[` + quotes + `]`
+
 // revocationPattern captures the claim, the rest of the line, its opening quote, and that rest without quotes, a final separator
 // or a comment. Both are revoked, because a value can contain those characters.
 var revocationPattern = regexp.MustCompile(
 	`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(([` + quotes + `]?)(.+?)[` + quotes + `]?\s*[,;]?(?:\s+#.*)?)$`)
 
 // joinedLinesPattern captures the two parts of "sub adasub bob", which an append to a file without a final newline gives.
-var joinedLinesPattern = regexp.MustCompile(`^(?i)(\w+\W+[^\s#]+?)((?:sub|jti)[:=]?\s+\S+)$`)
+// Each can have a quoted value and a comment.
+var joinedLinesPattern = regexp.MustCompile(`^(?i)(\w+[\s:=]+(?:` + quotedValue + `|[^\s` + quotes + `])(?:.*?\S)??)` +
+	`((?:sub|jti)[:=]?\s+(?:` + quotedValue + `|\S+)(?:\s+#.*)?)$`)
 
 var valueSeparatorPattern = regexp.MustCompile(`[,;]?\s+`)
 

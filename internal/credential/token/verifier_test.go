@@ -337,6 +337,22 @@ func TestRevocationThatIsAppendedToAnUnterminatedLineKeepsBoth(t *testing.T) {
 	}
 }
 
+func TestJoinedRevocationsCanHaveQuotesAndComments(t *testing.T) {
+	for line, subjects := range map[string][]string{
+		`sub "Grace H"sub bob`: {"Grace H", "bob"}, `sub joesub "Alan T"`: {"joe", "Alan T"}, "sub Ada Lsub bob": {"Ada L", "bob"},
+		"sub ada # leftsub eve": {"ada", "eve"}, "sub kimsub tom # left": {"kim", "tom"}, "sub asub b": {"a", "b"},
+	} {
+		readings, err := parseRevocation(line)
+		require.NoError(t, err)
+		require.Subset(t, readings, []revocation{{"sub", subjects[0]}, {"sub", subjects[1]}}, line)
+	}
+	for _, line := range []string{`sub "pubsub bob"`, "sub ada # not sub bob", "sub ada # pubsub bob has left"} {
+		readings, err := parseRevocation(line)
+		require.NoError(t, err)
+		require.NotContains(t, readings, revocation{"sub", "bob"}, line)
+	}
+}
+
 func TestHungRevocationFileIsAFaultUntilItIsReplaced(t *testing.T) {
 	t.Parallel()
 	config := Config{KeysPath: writeKeyFile(t), RevocationsPath: filepath.Join(t.TempDir(), "revoked.txt")}
