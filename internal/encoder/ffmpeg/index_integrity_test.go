@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -73,6 +74,29 @@ func TestIndexPassAccountsForEveryByte(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIndexPassTakesNoTagForDamage(t *testing.T) {
+	t.Parallel()
+	const audio, paddingBytes = "-f lavfi -i anoisesrc=d=20:seed=1", 64000
+	mp3 := generateFile(t, "mp3", "%s -metadata_header_padding %d", audio, paddingBytes)
+	flac := generateFile(t, "flac", "-i %s -c copy -t 1", writeTemporaryFile(t, "whole.flac", generateFile(t, "flac", audio)))
+	apeHeader := append(binary.LittleEndian.AppendUint32([]byte("APETAGEX\xD0\x07\x00\x00"), paddingBytes+32), make([]byte, 16)...)
+	apeFooter := slices.Clone(apeHeader)
+	apeHeader[23], apeFooter[23] = 0xA0, 0x80
+	apeTag := slices.Concat(apeHeader, make([]byte, paddingBytes), apeFooter)
+	title := newTestTitle(t, nil)
+	for name, data := range map[string][]byte{
+		"joined MP3": slices.Concat(mp3, mp3), "MP3 with APE": slices.Concat(mp3, apeTag),
+		"cut FLAC with APE": slices.Concat(flac, apeTag),
+	} {
+		title.file.data = data
+		result := title.runIndexPass(t.Context(), t, title.file)
+		assert.Equal(t, encoder.IndexOK, result.Status, "%s: %s", name, result.Detail)
+	}
+	title.file.data = slices.Concat(mp3, apeTag, mp3)
+	clear(title.file.data[len(mp3)+len(apeTag)+paddingBytes:][:paddingBytes])
+	require.Equal(t, encoder.IndexDamaged, title.runIndexPass(t.Context(), t, title.file).Status)
 }
 
 func TestIndexPassAcceptsHeadersWithoutATrueLength(t *testing.T) {

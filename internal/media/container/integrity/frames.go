@@ -18,7 +18,26 @@ var (
 	largeFrameCodecs = []string{"flac", "dts", "h264", "hevc", "mpeg4", "vp8", "vp9", "av1", "theora", "mjpeg", "png"}
 )
 
-// findZeroRuns marks the long runs of zeros from the first packet on, unless a stream can hold some.
+const apeSignature, apeHeaderBytes, id3HeaderBytes = "APETAGEX", 32, 10
+
+// findTagEnd returns the offset in data at which an ID3v2 or APEv2 tag ends whose header lies in data, or 0.
+func findTagEnd(data []byte) int64 {
+	const apeSizeOffset, apeFlagsOffset, isHeaderFlag = 12, 23, 0x20
+	if start := bytes.Index(data, []byte("ID3")); start >= 0 && start+id3HeaderBytes <= len(data) {
+		if header := data[start:]; header[3] >= 2 && header[3] <= 4 && header[4] == 0 && header[5]&0x0F == 0 {
+			if size, isValid := container.ParseID3Size(header); isValid {
+				return int64(start) + size
+			}
+		}
+	}
+	start := bytes.Index(data, []byte(apeSignature))
+	if start >= 0 && start+apeHeaderBytes <= len(data) && data[start+apeFlagsOffset]&isHeaderFlag != 0 {
+		return int64(start) + parseLittleEndian32(data[start+apeSizeOffset:]) // It stops at the footer, which can precede another tag.
+	}
+	return 0
+}
+
+// findZeroRuns marks the long runs of zeros from the first packet on and outside tags, unless a stream can hold some.
 func (c *checker) findZeroRuns(description *media.Description) error {
 	const blockBytes = 512
 	minBytes, start, size := int64(smallFrameZeroBytes), c.reader.Size(), c.reader.Size()
@@ -31,7 +50,8 @@ func (c *checker) findZeroRuns(description *media.Description) error {
 	}
 	zeros := make([]byte, blockBytes)
 	for offset := start; offset < size; offset += blockBytes {
-		block, err := c.reader.ReadAtMost(offset, blockBytes)
+		window, err := c.reader.ReadAtMost(offset, blockBytes+apeHeaderBytes)
+		block := window[:min(blockBytes, len(window))]
 		switch {
 		case err != nil:
 			return err
@@ -40,7 +60,8 @@ func (c *checker) findZeroRuns(description *media.Description) error {
 		case offset-start >= minBytes:
 			c.markGap(source.Range{Start: start, End: offset}, CauseZeros)
 		}
-		start = offset + int64(len(block))
+		start = min(offset+max(int64(len(block)), findTagEnd(window)), size)
+		offset = start - blockBytes
 	}
 	c.markGap(source.Range{Start: start, End: size}, CauseZeros)
 	return nil
@@ -58,6 +79,7 @@ func IsFLACTruncated(reader *container.Reader, description *media.Description) (
 	} else if len(tail) > id3Bytes && bytes.HasPrefix(tail[len(tail)-id3Bytes:], []byte("TAG")) {
 		tail = tail[:len(tail)-id3Bytes]
 	}
+	tail, _, _ = bytes.Cut(tail, []byte(apeSignature))
 	// The CRC-16 of a whole frame, with its checksum, is 0. This runs it backwards, and stops at the first sync code that has that.
 	var checksum uint16
 	for index, octet := range slices.Backward(tail) {

@@ -21,12 +21,13 @@ type adtsFrame struct {
 func scanADTSFrames(reader *container.Reader, visit func(adtsFrame) bool) error {
 	for offset, frameEnd := int64(0), int64(-1); offset+id3HeaderBytes <= reader.Size(); {
 		header, err := reader.ReadRange(offset, id3HeaderBytes)
+		tagBytes, isTag := container.ParseID3Size(header)
 		if err != nil {
 			return err
 		}
 		switch frameBytes := int64(container.ParseUint(header[3:6]) >> 5 & 0x1FFF); {
-		case string(header[:3]) == "ID3" && container.ParseUint(header[6:])&0x80808080 == 0:
-			offset += id3HeaderBytes + (int64(header[6])<<21 | int64(header[7])<<14 | int64(header[8])<<7 | int64(header[9]))
+		case isTag:
+			offset += tagBytes
 		case header[0] != 0xFF || header[1]&0xF6 != 0xF0 || frameBytes < adtsHeaderBytes:
 			offset++
 		case !visit(adtsFrame{offset: offset, rate: int(header[2] >> 2 & 0x0F), isAdjacent: offset == frameEnd}):
