@@ -19,6 +19,8 @@ const (
 	maxClockError      = 3 * time.Second
 	clockCheckInterval = 100 * time.Millisecond
 	maxClockLagCount   = 64
+	// A gap of minPauseLength between two readings means that the process was paused.
+	minPauseLength = maxClockError / 3
 )
 
 // readWatchClock returns the current watch time.
@@ -35,10 +37,7 @@ func (s *server) readWatchClock() time.Time {
 		now = median
 	}
 	// A node that cannot commit records nothing, and may not have heard from its peers yet.
-	if s.consensus.GetStatus().Reason == "" {
-		s.clockSteps.observeTime(now)
-	}
-	return now
+	return s.clockSteps.observeTime(now, s.consensus.GetStatus().Reason == "")
 }
 
 // runClockChecks saves the steps of the watch clock and the start of each epoch.
@@ -58,6 +57,8 @@ type clockSteps struct {
 	mutex sync.Mutex
 	// The clock showed baseReading at baseTime, and has made no step since.
 	baseReading, baseTime time.Time
+	// readingTime is the time of the latest reading, and resumeTime that of the first one after a pause.
+	readingTime, resumeTime time.Time
 	// lags is sorted by time.
 	lags    []clockLag
 	isDirty bool
@@ -73,17 +74,30 @@ func loadClockSteps(path string) *clockSteps {
 	return c
 }
 
-func (c *clockSteps) observeTime(reading time.Time) {
+// observeTime returns the watch time for reading, and records a step if recordsStep is set. For maxClockError
+// after a pause, reading can come from the peers' states of before the pause, so the monotonic clock replaces it.
+func (c *clockSteps) observeTime(reading time.Time, recordsStep bool) time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	step := reading.Sub(c.baseReading) - time.Since(c.baseTime)
-	if !c.baseTime.IsZero() && step.Abs() <= maxClockError {
-		return
+	now := time.Now()
+	if !c.baseTime.IsZero() && now.Sub(c.readingTime) >= minPauseLength {
+		c.resumeTime = now
 	}
-	if !c.baseTime.IsZero() {
+	c.readingTime = now
+	expected := c.baseReading.Add(now.Sub(c.baseTime))
+	switch step := reading.Sub(expected); {
+	case c.baseTime.IsZero():
+	case step.Abs() <= maxClockError:
+		return reading
+	case now.Sub(c.resumeTime) < maxClockError:
+		return expected
+	case recordsStep:
 		c.addStep(reading.UnixMicro(), step.Microseconds())
 	}
-	c.baseReading, c.baseTime = reading, time.Now()
+	if recordsStep {
+		c.baseReading, c.baseTime = reading, now
+	}
+	return reading
 }
 
 func (c *clockSteps) addStep(unixTimeUs, stepUs int64) {
