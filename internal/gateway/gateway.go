@@ -127,11 +127,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	components.Go(func() { sendBudget.MeasureEgress(componentContext, &table.Egress) })
 	workers.OnDamage = router.ReportDamage
+	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
 	resolver := titles.NewResolver(sourcestate.Config{
 		Catalog: config.Catalog, Profile: config.Profile, View: view, Store: config.Store, TitleIndex: titleIndex,
+		IsSourceReadable: monitor.IsSourceReadable,
 	})
 	defer resolver.Close()
-	monitor, forecast := cmp.Or(config.Monitor, &health.Monitor{}), &health.DiskForecast{}
 	monitor.DescribeTokenFault = tokens.DescribeFault
 	contacts := startContacts(componentContext, &components, config.Store, router, workers, group)
 	contacts.GetSourceLinkContext = startConnectivity(componentContext, &components, httpapi.ErrNoSource,

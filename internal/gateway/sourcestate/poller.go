@@ -53,6 +53,8 @@ type poller[Value any] struct {
 	observesAnswers bool
 	// answerDelay is the loadProgress.firstAnswerDelay of the last load that has succeeded.
 	answerDelay atomic.Int64
+	// isSourceReadable is Config.IsSourceReadable.
+	isSourceReadable func() bool
 	// A client can fill otherQueue by naming missing titles, so the titles that were found have their own.
 	foundQueue, otherQueue *loadQueue
 	states                 *otter.Cache[string, *pollState[Value]]
@@ -137,7 +139,9 @@ func (p *poller[Value]) reloadValue(ctx context.Context, id string, timeout time
 	state.mutex.Unlock()
 	err := errSourceTimeout
 	if timeout > 0 {
-		timeout = max(timeout, min(2*time.Duration(p.answerDelay.Load()), SourceTimeout))
+		if p.isSourceReadable == nil || p.isSourceReadable() { // No load updates answerDelay during an outage.
+			timeout = max(timeout, min(2*time.Duration(p.answerDelay.Load()), SourceTimeout))
+		}
 		if err = progress.waitWhileAnswered(ctx, progress.done, timeout); err == nil {
 			return state.latest.Load()
 		}

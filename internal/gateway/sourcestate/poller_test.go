@@ -13,6 +13,7 @@ import (
 
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/knownbug"
+	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/wait"
 )
 
@@ -38,6 +39,29 @@ func TestPollerQueuesNoBackgroundLoadBehindOthers(t *testing.T) {
 		require.NoError(t, polled.reloadValue(t.Context(), "awaited", SourceTimeout).Err)
 		time.Sleep(SourceTimeout)
 		require.EqualValues(t, MaxSourceCalls+1, callCount.Load())
+	})
+}
+
+func TestSlowAnswerExtendsNoTimeoutDuringAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isHung atomic.Bool
+		polled := newPoller(t.Context(), func(ctx context.Context, _ string, _ int) (int, error) {
+			if isHung.Load() {
+				return 0, wait.Sleep(ctx, time.Hour)
+			}
+			time.Sleep(2 * time.Second)
+			source.ReportAnswer(ctx)
+			return 1, nil
+		})
+		polled.observesAnswers, polled.isSourceReadable = true, func() bool { return !isHung.Load() }
+		require.NoError(t, polled.reloadValue(t.Context(), "before", SourceTimeout).Err)
+		isHung.Store(true)
+		startedAt := time.Now()
+		require.ErrorIs(t, polled.reloadValue(t.Context(), "during", sourceWaitTimeout).Err, errSourceTimeout)
+		require.Equal(t, sourceWaitTimeout, time.Since(startedAt))
+		time.Sleep(SourceTimeout)
+		isHung.Store(false)
+		require.NoError(t, polled.reloadValue(t.Context(), "after", sourceWaitTimeout).Err)
 	})
 }
 

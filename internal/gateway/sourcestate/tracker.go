@@ -65,6 +65,7 @@ func NewTracker(lifetime context.Context, config Config, versions Versions) *Tra
 	t.sealings = newPoller(t.lifetime, t.loadStoredSealing)
 	// In a large directory, the search for sidecars takes over 1,000 look-ups.
 	t.statuses.observesAnswers, t.sidecars.observesAnswers = true, t.isSourceRemote()
+	t.statuses.isSourceReadable, t.sidecars.isSourceReadable = config.IsSourceReadable, config.IsSourceReadable
 	t.statuses.onLoad, t.statuses.isFound = t.startAudit, Status.HasTitle
 	if config.TitleIndex != nil {
 		t.statuses.isListed = func(id string) bool {
@@ -140,6 +141,8 @@ type Config struct {
 	Store   provenance.Store
 	// TitleIndex, if set, keeps requests for unknown titles from delaying the listed ones.
 	TitleIndex *titleindex.Index
+	// IsSourceReadable, if set, is health.Monitor.IsSourceReadable. While it is false, earlier slow answers extend no timeout.
+	IsSourceReadable func() bool
 }
 
 // DecodeTitleID is segment.DecodeTitleID, but fails with problem.TitleNotFound.
