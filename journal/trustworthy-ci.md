@@ -22,3 +22,13 @@ All package tests ran at once, so tests with limits in real time competed with s
 |---|---|
 | One stage for each kind, in turn | Not built. The store's tests in real time mostly wait, for about 140 s, which would add to the total |
 | **Three groups at once, on disjoint cores (chosen)** | The store, the other packages one at a time, and the computing ones. They still share the disk |
+
+## Repeats
+
+All ran on 32 cores beside other builds and tests.
+
+| Test | Load average | Result |
+|---|---|---|
+| `TestSaturatedLinksDelayAnElectionByUnderASecond` | About 70 | 20 of 20 in a row. No election took over 0.40 s |
+| The package `internal/store`, at 085f1048 | 53 to 81 | 5 of 5 in a row |
+| The planted bug `start-trusts-old-disk`, restored | Not recorded | Missed in 2 of 3 runs, until chaos runs audited after an unfinished repair too (dd5acca7). Then found in 3 of 3 |
