@@ -45,7 +45,7 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
-test: $(WEB_LIBRARIES) $(GOTESTSUM) encoder
+test: $(HLS_MODULE) $(GOTESTSUM) encoder
 	scripts/install-programs.sh xz unshare taskset ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
 	go test -run NONE ./... >/dev/null
 	status=0; \
