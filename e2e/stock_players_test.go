@@ -22,13 +22,21 @@ func writeLoopedTitles(t *testing.T, directory, pattern string, names ...string)
 	}
 }
 
+// This test is not parallel, because the players count the duration of an encode as transfer time.
+func TestStockPlayersReachTheTopRendition(t *testing.T) {
+	requireBrowser(t)
+	source := t.TempDir()
+	// Shaka makes no choice until it has received 128 kB in responses of at least 16 kB.
+	writeLoopedTitles(t, source, "testsrc2=s=1280x720:r=5,pad=1920:1080", "lecture-0.mp4", "lecture-1.mp4")
+	cluster := startCluster(t, source, "--workers", "1", "--worker-slots", "3", "--original-max-bitrate", "0")
+	require.NoError(t, newBrowserTest(t, "top-rendition", cluster.Gateways[0]).Run())
+}
+
 func TestBrowserWithStockPlayers(t *testing.T) {
 	t.Parallel()
 	requireBrowser(t)
 	source := t.TempDir()
 	writeLoopedTitles(t, source, "testsrc2=s=160x90:r=5", "film-0.mp4", "film-1.mp4", "film-2.mp4", "film-3.mp4", "other.mp4")
-	// Shaka makes no choice until it has received 128 kB in responses of at least 16 kB.
-	writeLoopedTitles(t, source, "testsrc2=s=1280x720:r=5,pad=1920:1080", "lecture-0.mp4", "lecture-1.mp4")
 	cluster := startCluster(t, source, "--workers", "1", "--worker-slots", "3", "--original-max-bitrate", "0")
 	worker, err := cluster.FindNode("worker-0")
 	require.NoError(t, err)

@@ -32,3 +32,12 @@ All ran on 32 cores beside other builds and tests.
 | `TestSaturatedLinksDelayAnElectionByUnderASecond` | About 70 | 20 of 20 in a row. No election took over 0.40 s |
 | The package `internal/store`, at 085f1048 | 53 to 81 | 5 of 5 in a row |
 | The planted bug `start-trusts-old-disk`, restored | Not recorded | Missed in 2 of 3 runs, until chaos runs audited after an unfinished repair too (dd5acca7). Then found in 3 of 3 |
+
+## The first whole runs
+
+| Failure | Cause | Change |
+|---|---|---|
+| Ten browser tests, at 798398cd | `make test` depended on a variable that had left with a feature, so a fresh clone lacked the player's libraries. Every developer's checkout had them | The dependency is back |
+| Shaka reached 1080p at 36 s instead of within 20 s, in one of two whole runs | Probably the parallel tests: players count an encode as transfer time, and Shaka chooses only every 8 s | `TestStockPlayersReachTheTopRendition` runs alone, with the same limit. With five copies at once, 19 of 19 runs passed, at 6 to 14 s. An earlier run of the same check took 18 s, so the margin is one choice |
+
+`make -n test` runs the end-to-end tests, because their recipe line contains `$(MAKE)`.

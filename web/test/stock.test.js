@@ -1,4 +1,4 @@
-// Each player has its own cold titles: film-N.mp4 with one rendition, and lecture-N.mp4 with three.
+// Each player has its own cold title: film-N.mp4, with one rendition.
 /** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -63,18 +63,6 @@ async function overloadCluster(pendingByPlayer) {
   }
   assert.equal(blockedPlayers.size, pendingByPlayer.length, "the overload must delay every player");
 }
-
-test("hls.js and Shaka reach the top rendition within the first 20 s of a cold title", async (testContext) => {
-  await Promise.all(PLAYER_NAMES.slice(0, 2).map(async (name, index) => {
-    const page = await createPage(testContext);
-    await openStockPlayer(page, name, `/v1/titles/lecture-${index}.mp4/playlist.m3u8`);
-    await page.waitForFunction(() => document.querySelector("video")?.videoHeight === 1080);
-    const position = await getPosition(page);
-    testContext.diagnostic(`${name}: 1080p at ${position.toFixed(1)} s`);
-    assert.ok(position < 20, `${name} reached 1080p at ${position} s`);
-    await page.goto("about:blank");
-  }));
-});
 
 test("stock players start, seek, play at rate 2 and survive an overload", async (testContext) => {
   const pages = await Promise.all(PLAYER_NAMES.map(async (name, index) => {
