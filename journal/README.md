@@ -28,6 +28,7 @@ Some files describe features that [only abf16724 has](recovered-work.md#what-onl
 | [cold-tier](cold-tier.md) | Packs in object storage, their index, and who may delete them |
 | [consensus-elections](consensus-elections.md) | Failover in under a second without spurious elections |
 | [consensus-recovery](consensus-recovery.md) | Every start is a recovery |
+| [cost-of-fixes](cost-of-fixes.md) | Originals and encodes, compared with 15d1f199 |
 | [delay-or-queue](delay-or-queue.md) | When a wait of remuxes limits newcomers to originals |
 | [encode-cost](encode-cost.md) | The CPU cost of a viewer |
 | [encode-test](encode-test.md) | An independent test of still pictures, source-size renditions and burned subtitles |
