@@ -40,16 +40,17 @@ func TestBrowserHandlesTokensAndErrors(t *testing.T) {
 	requireBrowser(t)
 	source, keyFile := createFilmSource(t, 10*time.Second), filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, os.WriteFile(filepath.Join(source, "<b>notes.mp4"), []byte("not video"), 0o600))
-	require.NoError(t, os.Mkdir(filepath.Join(source, "course"), 0o700))
-	for _, name := range []string{"film.mp4", "other.mp4"} {
+	require.NoError(t, os.MkdirAll(filepath.Join(source, "course", "week"), 0o700))
+	for _, name := range []string{"film.mp4", "other.mp4", "week/nested.mp4"} {
 		require.NoError(t, os.Link(filepath.Join(source, "film.mp4"), filepath.Join(source, "course", name)))
 	}
 	runProgram(t, playheadPath, "keygen", "--kind", "token", keyFile)
-	mintToken := func(scope string) string {
-		return strings.TrimSpace(runProgram(t, playheadPath, "token", "--token-keys", keyFile, scope))
+	mintToken := func(scope ...string) string {
+		return strings.TrimSpace(runProgram(t, playheadPath, append([]string{"token", "--token-keys", keyFile}, scope...)...))
 	}
 	cluster := startCluster(t, source, "--workers", "1", "--token-keys", keyFile)
 	require.NoError(t, newBrowserTest(t, "access", cluster.Gateways[0], "DIRECTORY_TOKEN="+mintToken("--directory=course"),
+		"TWO_DIRECTORIES_TOKEN="+mintToken("--directory=course/week", "--directory=seminar"),
 		"PLAYBACK_TOKEN="+mintToken("film.mp4"), "OPERATOR_TOKEN="+mintToken("--operator")).Run())
 }
 

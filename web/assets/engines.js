@@ -8,6 +8,7 @@ import { TrackSwitcher } from "./track-switcher.js";
 
 const HLS_MODULE_URL = "./vendor/hls.js";
 const STATUS_UNPROCESSABLE = 422;
+const STATUS_UNAVAILABLE = 503;
 const READY_RESPONSE_TIMEOUT_MS = 400;
 
 /** @type {typeof Hls | undefined} Undefined if the binary was built without npm. */
@@ -75,6 +76,10 @@ function createHlsEngine(HlsPlayer, video, options) {
     const index = findLevel(hls, options.offeredRendition ?? start.rendition ?? "");
     if (start.subtitles === NO_SUBTITLES) hls.subtitleTrack = -1;
     if (index >= 0) hls.loadLevel = hls.startLevel = index;
+    if (options.requiresOriginal && findLevel(hls, "original") < 0) {
+      hls.config.autoStartLoad = false;
+      options.onError(new ProblemError(STATUS_UNAVAILABLE, { detail: "the gateway reaches no worker yet" }));
+    }
   });
   for (const event of [Events.LEVEL_SWITCHING, Events.LEVEL_SWITCHED]) hls.on(event, () => onTrackChange("rendition"));
   hls.on(Events.AUDIO_TRACK_SWITCHING, () => onTrackChange("audio"));

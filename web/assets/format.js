@@ -31,3 +31,6 @@ export function splitPath(path) {
   const offset = path.lastIndexOf("/");
   return [path.slice(0, Math.max(offset, 0)), path.slice(offset + 1)];
 }
+
+/** Returns the path of a title, whose ID is that path in percent-encoding with "~" for "%". @param {string} titleId */
+export const decodeTitleId = (titleId) => new URLSearchParams(`path=${titleId.replaceAll("~", "%")}`).get("path") ?? "";

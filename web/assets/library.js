@@ -1,9 +1,9 @@
 // The list of titles: directory browsing and search. history.state holds its view, so that Back and a reload keep it.
 /** @import {TitleList, TitleSummary} from "./types.js" */
 import { createElement, createTitleLink, getElement } from "./dom.js";
-import { splitPath } from "./format.js";
+import { decodeTitleId, splitPath } from "./format.js";
 import { fetchDocument, isAuthorizationError, isTransientError, showError } from "./page.js";
-import { getToken, parseClaims } from "./tokens.js";
+import { getToken, listTokenDirectories } from "./tokens.js";
 
 const PAGE_SIZE = 100;
 const TYPING_DELAY_MS = 150;
@@ -15,18 +15,38 @@ const moreButton = getElement("more-titles");
 const searchInput = /** @type {HTMLInputElement} */ (getElement("title-search"));
 let listing = new AbortController();
 let shownQuery = "";
+const tokenDirectories = listTokenDirectories(getToken(null));
 // Only an operator may search the whole source. Others search below the current directory.
-let searchesDirectory = Boolean(parseClaims(getToken(null)).directory);
+let searchesDirectory = tokenDirectories.length > 0;
 
 const getCurrentTitleId = () => new URLSearchParams(location.search).get("title");
 
-/** Shows the view of the current history entry, which defaults to the directory of its title. */
+/** Returns the directory of the current history entry, which defaults to that of its title. @returns {string} */
+function getCurrentDirectory() {
+  const titleDirectory = splitPath(decodeTitleId(getCurrentTitleId() ?? ""))[0];
+  return history.state?.directory ?? new URLSearchParams(location.search).get("directory") ?? titleDirectory;
+}
+
+/** Returns the token's directories below directory, or none if the token covers directory itself. @param {string} directory */
+function listTokenDirectoriesBelow(directory) {
+  const contains = (/** @type {string} */ parent, /** @type {string} */ path) => !parent || `${path}/`.startsWith(`${parent}/`);
+  const path = directory.replace(/^\/+|\/+$/g, "");
+  return tokenDirectories.some((root) => contains(root, path)) ? [] : tokenDirectories.filter((root) => contains(path, root));
+}
+
+/** Shows the view of the current history entry. Above the token's directories, that is the only one, or a list of them. */
 export function showLibrary() {
-  // A title ID is a path in percent-encoding, with "~" for "%".
-  const titlePath = new URLSearchParams(`path=${getCurrentTitleId()?.replaceAll("~", "%") ?? ""}`).get("path") ?? "";
-  const { q = "", directory = new URLSearchParams(location.search).get("directory") ?? splitPath(titlePath)[0] } = history.state ?? {};
+  const { q = "", searchDirectory } = history.state ?? {};
+  const isSearch = Boolean(q.trim());
+  const requestedDirectory = (isSearch ? searchDirectory : undefined) ?? getCurrentDirectory();
+  const roots = listTokenDirectoriesBelow(requestedDirectory);
   if (searchInput.value !== q) searchInput.value = q;
-  const query = String(new URLSearchParams(q.trim() ? { q, ...(searchesDirectory && { directory }) } : { directory }));
+  if (roots.length > 1 && !isSearch) {
+    listing.abort();
+    return showPage(String(new URLSearchParams({ directory: requestedDirectory })), "", { directories: roots, titles: [], next_cursor: "" });
+  }
+  const directory = roots[0] ?? requestedDirectory;
+  const query = String(new URLSearchParams(isSearch ? { q, ...(searchesDirectory && { directory }) } : { directory }));
   if (query !== shownQuery) loadEntries(query, "");
   markCurrentTitle();
 }
@@ -109,7 +129,8 @@ let typingTimer;
 searchInput.oninput = () => {
   clearTimeout(typingTimer);
   typingTimer = setTimeout(() => {
-    history.replaceState({ ...history.state, q: searchInput.value }, "");
+    // Opening a result changes the current directory, but not the scope of the search.
+    history.replaceState({ searchDirectory: getCurrentDirectory(), ...history.state, q: searchInput.value }, "");
     showLibrary();
   }, TYPING_DELAY_MS);
 };

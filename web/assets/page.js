@@ -74,9 +74,9 @@ export function showError(container, error) {
   container.replaceChildren(...describeError(error));
 }
 
-/** Returns a heading, the cause, and a token form if a token would resolve error. @param {unknown} error */
-export function describeError(error) {
-  const elements = [createElement("strong", "", getHeading(error)), createElement("p", "", /** @type {Error} */ (error).message)];
+/** Returns heading, the cause, and a token form if a token would resolve error. @param {unknown} error */
+export function describeError(error, heading = getHeading(error)) {
+  const elements = [createElement("strong", "", heading), createElement("p", "", /** @type {Error} */ (error).message)];
   return isAuthorizationError(error) ? [...elements, createTokenForm()] : elements;
 }
 

@@ -4,7 +4,7 @@ import { buildBookmarkUrl, loadBookmark, saveBookmark } from "./bookmark.js";
 import { DemandReporter } from "./demand-reporter.js";
 import { createButton, createElement, getElement, setTexts } from "./dom.js";
 import { createEngine } from "./engines.js";
-import { splitPath } from "./format.js";
+import { decodeTitleId, splitPath } from "./format.js";
 import { bindPlaybackKeys } from "./keys.js";
 import { createTrackMenus, formatRendition, getLoadedChoices, updateTrackMenus } from "./menus.js";
 import { showNotice } from "./notice.js";
@@ -19,6 +19,8 @@ const SAVE_INTERVAL_MS = 350;
 // The delay is up to twice this, so that the viewers of a restarted gateway do not return at once.
 const MIN_RETRY_DELAY_MS = 1000;
 const MIN_OFFER_DURATION_MS = 60_000;
+// A gateway omits the original while it reaches no worker. A player that had it refuses this many such playlists.
+const MAX_ORIGINAL_RETRY_COUNT = 10;
 const END_MARGIN_SECONDS = 1;
 // In the first 3 s of a stall, frequent statements find a silent gateway in time for a must segment.
 const STALL_REPORT_INTERVAL_MS = 500;
@@ -35,8 +37,18 @@ const canPlay = () => video.readyState >= video.HAVE_FUTURE_DATA && !video.error
 /** A replaced title plays on in its new version. @param {unknown} error */
 const canRecover = (error) => isTransientError(error) || (error instanceof ProblemError && error.code === "version_gone");
 
+/** The file of a title can return, as when it is removed and then copied again. @param {unknown} error */
+const isMissingTitleError = (error) => error instanceof ProblemError && error.code === "title_not_found";
+
 /** The response to a demand statement, not a retry, ends such an error. @param {unknown} error */
 const isWaitingError = (error) => error instanceof ProblemError && error.isWaiting;
+
+/** @param {string} path */
+function showTitleName(path) {
+  const [directory, baseName] = splitPath(path);
+  document.title = `${baseName} · playhead`;
+  setTexts({ "title-name": baseName, "title-directory": directory });
+}
 
 /** Plays one title until signal aborts, and recovers from failures at the same position. */
 export class Playback {
@@ -49,7 +61,7 @@ export class Playback {
   #title;
   /** @type {PlaybackEngine | undefined} */
   #engine;
-  /** @type {{error: unknown, isLoading?: boolean} | undefined} It is shown while the video cannot play. */
+  /** @type {{error: unknown, isOpening: boolean, isLoading?: boolean} | undefined} It is shown while the video cannot play. */
   #failure;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #retryTimer;
@@ -57,6 +69,7 @@ export class Playback {
   #waiting;
   /** @type {{rendition: string, takenAtMs: number} | undefined} It overrides automatic quality. */
   #offer;
+  #remainingOriginalRetryCount = 0;
   #stallReportCount = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #stallTimer;
@@ -83,6 +96,7 @@ export class Playback {
       clearTimeout(this.#retryTimer);
       this.#reporter.close();
       this.#engine?.close();
+      video.classList.remove("opening");
       showNotice([]);
     });
     for (const type of ["waiting", "canplay", "seeking"]) video.addEventListener(type, () => this.#updateNotice(), { signal });
@@ -91,6 +105,8 @@ export class Playback {
     addSeekListener(() => this.#resumeAfterSeek(), signal);
     measureWaits(signal);
     bindPlaybackKeys(video, signal);
+    showTitleName(decodeTitleId(titleId));
+    this.#updateNotice();
   }
 
   /** Returns a link to the current position and tracks. */
@@ -119,21 +135,25 @@ export class Playback {
 
   /** @param {Title} title */
   #showTitle(title) {
-    const [directory, baseName] = splitPath(title.name);
-    document.title = `${baseName} · playhead`;
-    setTexts({ "title-name": baseName, "title-directory": directory });
+    showTitleName(title.name);
     if (this.#engine?.selectTrack) createTrackMenus(title, (kind, name) => this.#selectTrack(kind, name));
   }
 
   #pollTimeline() {
     const { classList } = getElement("segments");
+    let wasMissing = false;
     pollDocument(`${this.#path}/timeline`, {
       ...this.#requestOptions, intervalMs: TIMELINE_INTERVAL_MS, isPaused: () => Boolean(this.#waiting?.retry_after_s),
       onResult: (/** @type {Timeline} */ timeline) => {
+        if (wasMissing && isMissingTitleError(this.#failure?.error) && !this.#failure?.isLoading) this.loadTitle();
+        wasMissing = false;
         classList.remove("stale");
         drawTimeline(video, timeline, Object.values(this.#engine?.getTracks() ?? {}), /** @type {Title} */ (this.#title));
       },
-      onError: () => classList.add("stale"),
+      onError: (error) => {
+        wasMissing ||= isMissingTitleError(error);
+        classList.add("stale");
+      },
     });
   }
 
@@ -141,8 +161,13 @@ export class Playback {
   #startEngine(title) {
     const shouldPlay = !this.#engine || !video.paused || video.error;
     const position = Math.max(Math.min(this.#bookmark.position, title.duration_s - END_MARGIN_SECONDS), 0);
+    const available = this.#engine?.getRenditions?.().available ?? [];
+    if (available.includes("original")) this.#remainingOriginalRetryCount = MAX_ORIGINAL_RETRY_COUNT;
+    else if (available.length > 0) this.#remainingOriginalRetryCount--;
+    const prefersOriginal = Boolean(title.original) && (this.#offer?.rendition || this.#bookmark.rendition || "original") === "original";
     this.#engine?.close();
     this.#engine = createEngine(video, {
+      requiresOriginal: prefersOriginal && this.#remainingOriginalRetryCount > 0,
       title, start: { ...this.#bookmark, position }, offeredRendition: this.#offer?.rendition,
       playlistUrl: this.#reporter.buildPlaylistUrl(title.playlist_url),
       onTrackChange: (kind) => this.#followTrackChange(kind),
@@ -223,11 +248,16 @@ export class Playback {
   /** @param {unknown} error */
   #handleFailure(error) {
     if (this.#requestOptions.signal.aborted) return;
-    this.#failure = { error };
-    if (!(error instanceof ProblemError && error.code === "busy")) this.#waiting = undefined;
+    const isBusy = error instanceof ProblemError && error.code === "busy";
+    // The gateway also answers "busy" while it probes or indexes the title.
+    this.#failure = { error, isOpening: isBusy && !this.#title };
+    if (!isBusy) this.#waiting = undefined;
     clearTimeout(this.#retryTimer);
     if (isWaitingError(error)) this.#waiting ??= {};
-    else if (canRecover(error)) this.#retryTimer = setTimeout(() => this.loadTitle(), MIN_RETRY_DELAY_MS * (1 + Math.random()));
+    // A missing title is requested again while the buffer lasts, because a hidden page does not poll the timeline.
+    else if (canRecover(error) || (isMissingTitleError(error) && canPlay())) {
+      this.#retryTimer = setTimeout(() => this.loadTitle(), MIN_RETRY_DELAY_MS * (1 + Math.random()));
+    }
     this.#updateNotice();
   }
 
@@ -240,6 +270,7 @@ export class Playback {
   }
 
   #updateNotice() {
+    video.classList.toggle("opening", !this.#title && !this.#failure);
     if (canPlay()) {
       if (this.#failure?.isLoading) this.#failure = undefined;
       showNotice([]);
@@ -250,9 +281,9 @@ export class Playback {
         rendition ? [createButton(`Switch to ${formatRendition(rendition)}`, () => this.#selectTrack("rendition", rendition))] : [],
       );
     } else if (this.#failure && !isWaitingError(this.#failure.error)) {
-      const { error } = this.#failure;
+      const { error, isOpening } = this.#failure;
       const note = canRecover(error) ? [createElement("p", "", "Playback resumes by itself.")] : [];
-      showNotice([...describeError(error), ...note], [], () => this.loadTitle());
+      showNotice([...describeError(error, isOpening ? "The title is not ready yet" : undefined), ...note], [], () => this.loadTitle());
     } else {
       showNotice([]);
     }

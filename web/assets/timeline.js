@@ -8,6 +8,10 @@ const SEEK_OFFSET_SECONDS = 0.25;
 const DETAIL_SEGMENT_PIXELS = 18;
 const TICK_PIXELS = 130;
 
+// Each update replaces the lanes, so a press and its release can have different targets, and then cause no click event.
+let isLanePressed = false;
+addEventListener("pointerdown", ({ button, target }) => (isLanePressed = button === 0 && target instanceof Element && Boolean(target.closest(".lane"))));
+
 /**
  * Draws the whole title for the first of activeNames, and the video tracks and other tracks in use around the playhead.
  * @param {HTMLVideoElement} video
@@ -68,6 +72,7 @@ function createLane(video, { name, ready, encoding, demanded: { background, soon
     }
   }
   lane.onpointerup = ({ clientX }) => {
+    if (!isLanePressed) return;
     const { left, width } = lane.getBoundingClientRect();
     const index = Math.floor(view.start + ((clientX - left) / width) * (view.end - view.start));
     video.currentTime = index * SEGMENT_SECONDS + SEEK_OFFSET_SECONDS;

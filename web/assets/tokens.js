@@ -14,6 +14,9 @@ const listTokens = (key) => readStoredValue("sessionStorage", key)?.match(/\S+/g
 /** @param {string | null} titleId */
 const listCandidates = (titleId) => [formatStorageKey(titleId), OPERATOR_KEY].flatMap(listTokens);
 
+/** @param {unknown} scope */
+const hasOperatorScope = (scope) => String(scope).split(/[ ,]/).includes("operator");
+
 const getPageTitleId = () => new URLSearchParams(location.search).get("title");
 
 /** Returns the token for a title, or for the operator's requests if titleId is null. @param {string | null} titleId */
@@ -46,19 +49,26 @@ export function reloadWithToken(token) {
 /** Makes token that of the current page. @param {string} token */
 function saveToken(token) {
   const { scope, directory } = parseClaims(token);
-  const key = directory || String(scope).split(/[ ,]/).includes("operator") ? OPERATOR_KEY : formatStorageKey(getPageTitleId());
+  const key = directory || hasOperatorScope(scope) ? OPERATOR_KEY : formatStorageKey(getPageTitleId());
   // A JWT is unchanged by the encoding. Other text becomes a valid header value, which the gateway refuses.
   const tokens = new Set([encodeURIComponent(token.trim()), ...listTokens(key)]);
   storeValue("sessionStorage", key, [...tokens].slice(0, MAX_TOKEN_COUNT).join(" "));
 }
 
 /** Returns the unverified claims of token. @returns {Record<string, unknown>} */
-export function parseClaims(token = "") {
+function parseClaims(token = "") {
   try {
     return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {
     return {};
   }
+}
+
+/** Returns the paths in the `directory` claim of token, with "" for the whole source. @param {string | undefined} token */
+export function listTokenDirectories(token) {
+  const { directory, scope } = parseClaims(token);
+  if (hasOperatorScope(scope)) return [];
+  return [directory ?? []].flat().map((name) => (name === "*" ? "" : String(name).replace(/^\.?\/+|\/+$/g, "")));
 }
 
 const parseFragment = () => new URLSearchParams(location.hash.slice(1));

@@ -145,6 +145,8 @@ export interface PlaybackOptions {
   start: Bookmark;
   /** Plays in place of automatic quality. */
   offeredRendition?: string;
+  /** A playlist without the original is a transient error. */
+  requiresOriginal: boolean;
   onTrackChange(kind: keyof TrackSelection): void;
   /** Called when damaged subtitles have been turned off. */
   onSubtitleError(error: Error): void;

@@ -42,6 +42,35 @@ for (const query of ["directory=course", "title=course~2Ffilm.mp4"]) {
   });
 }
 
+test("a directory token keeps the scope of a search after a result in a subdirectory is opened", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto(`/?directory=course#token=${process.env.DIRECTORY_TOKEN}`);
+  await page.fill("#title-search", "nested");
+  await page.locator("#titles").getByRole("link", { name: "nested.mp4" }).click();
+  await waitForPosition(page, 0);
+  await page.fill("#title-search", "other");
+  await waitForText(page, "#titles", "other.mp4");
+});
+
+test("a directory token shows its directory at the root, for All titles and for the logo", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto(`/#token=${process.env.DIRECTORY_TOKEN}`);
+  for (const name of ["All titles", "playhead"]) {
+    await page.locator("#titles").getByRole("link", { name: "week" }).click();
+    await page.locator("#titles").getByRole("link", { name: "nested.mp4" }).click();
+    await page.getByRole("link", { name }).click();
+    await waitForText(page, "#titles", "other.mp4");
+  }
+});
+
+test("a token for several directories lists them at the root", async (testContext) => {
+  const page = await createPage(testContext);
+  await page.goto(`/#token=${process.env.TWO_DIRECTORIES_TOKEN}`);
+  await waitForText(page, "#titles", "seminar");
+  await page.locator("#titles").getByRole("link", { name: "week" }).click();
+  await waitForText(page, "#titles", "nested.mp4");
+});
+
 test("a wrong token is not reported as the expired one before it", async (testContext) => {
   const page = await createPage(testContext);
   await page.route("/v1/titles/film.mp4", (route) => route.request().headers().authorization === "Bearer old"

@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { createPage, getStartPosition, seekVideo, waitForPosition, waitForText, waitForVideo } from "./browser.js";
 
+const MISSING_TITLE_RESPONSE = { status: 404, json: { code: "title_not_found" } };
+
 /**
  * Makes the session wait, with an offer of 360p, while it demands another rendition.
  * @param {Page} page
@@ -74,6 +76,51 @@ describe("playback", { concurrency: 2 }, () => {
     await waitForVideo(page, "video.paused && video.buffered.length && video.buffered.end(0) - video.buffered.start(0) > 24");
     await seekVideo(page, 100);
     await waitForVideo(page, "!video.seeking && video.textTracks[0].activeCues?.length");
+  });
+});
+
+describe("playback after an outage or a missing title", { concurrency: 2 }, () => {
+  for (const [omissionCount, expected] of /** @type {const} */ ([[3, "Auto (Original)"], [Infinity, /Auto \(\d+p\)/]])) {
+    test(`resumes after an outage if ${omissionCount} playlists lack the original`, async (testContext) => {
+      const page = await createPage(testContext);
+      await page.goto("/?title=film.mkv");
+      await waitForText(page, "select", "Auto (Original)");
+      let playlistCount = 0;
+      await page.route(/all\.m3u8/, (route) =>
+        route.continue(playlistCount++ < omissionCount ? { url: route.request().url().replace("all.m3u8", "encoded.m3u8") } : {}));
+      await page.route(/original\/45\.m4s/, (route) => route.fulfill({ status: 502 }), { times: 1 });
+      await seekVideo(page, 90.5);
+      await waitForPosition(page, 91);
+      await waitForText(page, "select", expected);
+    });
+  }
+
+  test("continues if a missing title returns before the buffer ends", async (testContext) => {
+    const page = await createPage(testContext);
+    // The segment is refused after the preceding ones have arrived.
+    await page.route(/(original|p|aligned)\/10\.m4s/, async (route) => {
+      await waitForPosition(page, 0);
+      await page.$eval("video", (video) => video.pause());
+      await waitForVideo(page, "video.readyState >= video.HAVE_FUTURE_DATA && video.buffered.end(0) > 12");
+      await route.fulfill(MISSING_TITLE_RESPONSE);
+    });
+    await Promise.all([page.waitForResponse((response) => /\/10\.m4s/.test(response.url()) && !response.ok()), page.goto("/?title=film.mkv")]);
+    await page.unrouteAll({ behavior: "wait" });
+    await page.$eval("video", (video) => Object.assign(video, { playbackRate: 4 }).play());
+    await waitForPosition(page, 23);
+  });
+
+  test("resumes if a missing title returns after its error is shown", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto("/?title=film.mkv");
+    await waitForPosition(page, 0);
+    await page.route("/v1/**", (route) => route.fulfill(MISSING_TITLE_RESPONSE));
+    await seekVideo(page, 90.5);
+    await waitForText(page, "#notice", "No such title");
+    await page.waitForResponse((response) => response.url().includes("/timeline") && !response.ok());
+    await page.unrouteAll();
+    await waitForPosition(page, 91);
+    assert.ok(await page.locator("#notice").isHidden());
   });
 });
 

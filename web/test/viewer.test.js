@@ -148,6 +148,37 @@ describe("a viewer at the controls", { concurrency: 2 }, () => {
   }
 });
 
+describe("a viewer who opens a title", { concurrency: 2 }, () => {
+  test("sees the name, a spinner and then the cause while a title is indexed", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.route("/v1/titles/film.mkv", () => {});
+    await page.goto("/?title=film.mkv");
+    await waitForText(page, "#title-name", "film.mkv");
+    await page.locator(".spinner").waitFor();
+    await page.route("/v1/titles/film.mkv", (route) => route.fulfill({ status: 503, json: { code: "busy", detail: "being indexed" } }));
+    await page.reload();
+    await waitForText(page, "#notice", /not ready yet.*being indexed/);
+    await page.unrouteAll();
+    await waitForPosition(page, 0);
+    await page.locator(".spinner").waitFor({ state: "hidden" });
+  });
+
+  test("does not seek with the secondary button, or with a drag that ends on the timeline", async (testContext) => {
+    const page = await createPage(testContext);
+    await page.goto("/?title=film.mkv");
+    await waitForPosition(page, 0);
+    await page.$eval("video", (video) => video.pause());
+    const position = await page.$eval("video", (video) => video.currentTime);
+    await page.locator("#overview .lane").waitFor();
+    await page.hover("#title-name");
+    await page.mouse.down();
+    await page.locator("#overview").hover({ position: { x: 300, y: 10 } });
+    await page.mouse.up();
+    await page.locator("#overview").click({ position: { x: 300, y: 10 }, button: "right" });
+    assert.equal(await page.$eval("video", (video) => video.currentTime), position);
+  });
+});
+
 describe("a viewer at the keyboard", { concurrency: 2 }, () => {
   test("controls the video with keys after choosing a title and clicking the timeline", async (testContext) => {
     const page = await createPage(testContext);
