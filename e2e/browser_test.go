@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/knownbug"
 )
 
 func requireBrowser(t *testing.T) {
@@ -22,6 +25,20 @@ func newBrowserTest(t *testing.T, name, gatewayURL string, environment ...string
 	command := newChildCommand(t, "node", "--test-reporter=spec", "../web/test/"+name+".test.js")
 	command.Env = append(append(os.Environ(), "GATEWAY_URL="+gatewayURL), environment...)
 	return command
+}
+
+// runBrowserTestWithKnownBug runs the script name. The subtest bugName reports any symptom that it writes to KNOWN_BUG_FILE.
+func runBrowserTestWithKnownBug(t *testing.T, name, gatewayURL, bugName string) {
+	t.Helper()
+	symptomPath := filepath.Join(t.TempDir(), "symptom")
+	require.NoError(t, newBrowserTest(t, name, gatewayURL, "KNOWN_BUG_FILE="+symptomPath).Run())
+	t.Run(bugName, func(t *testing.T) {
+		var symptom error
+		if text, err := os.ReadFile(symptomPath); err == nil {
+			symptom = errors.New(string(text))
+		}
+		knownbug.Report(t, symptom)
+	})
 }
 
 // This test is not parallel, because it requires real-time playback without a stall.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,7 +18,6 @@ import (
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/framecode"
 	"github.com/dimora/playhead/internal/bench/report"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/localcluster"
 )
@@ -139,15 +137,7 @@ func TestBrowsersPresentTheExactFramesOfOriginals(t *testing.T) {
 	gatewayURL := startCluster(t, source, "--worker-slots", "2").Gateways[0]
 	// A stock player that switches to a cold rendition stalls for its encode, wherever the segments start.
 	runProgram(t, playheadPath, "warm", "--gateway", gatewayURL, "--renditions=all", "long-gop.mp4", "short-gop.mkv")
-	symptomPath := filepath.Join(t.TempDir(), "symptom")
-	require.NoError(t, newBrowserTest(t, "original", gatewayURL, "KNOWN_BUG_FILE="+symptomPath).Run())
-	t.Run("stock-hls.js-seeks-to-the-second-segment", func(t *testing.T) {
-		var symptom error
-		if text, err := os.ReadFile(symptomPath); err == nil {
-			symptom = errors.New(string(text))
-		}
-		knownbug.Report(t, symptom)
-	})
+	runBrowserTestWithKnownBug(t, "original", gatewayURL, "stock-hls.js-seeks-to-the-second-segment")
 }
 
 func TestLoadVerifiesOriginalsWithLongGOPs(t *testing.T) {

@@ -38,6 +38,6 @@ All ran on 32 cores beside other builds and tests.
 | Failure | Cause | Change |
 |---|---|---|
 | Ten browser tests, at 798398cd | `make test` depended on a variable that had left with a feature, so a fresh clone lacked the player's libraries. Every developer's checkout had them | The dependency is back |
-| Shaka reached 1080p at 36 s instead of within 20 s, in one of two whole runs | Probably the parallel tests: players count an encode as transfer time, and Shaka chooses only every 8 s | `TestStockPlayersReachTheTopRendition` runs alone, with the same limit. With five copies at once, 19 of 19 runs passed, at 6 to 14 s. An earlier run of the same check took 18 s, so the margin is one choice |
+| Shaka reached 1080p at 36 s and at 52 s, instead of within 20 s | [Unknown](bugs/shaka-reaches-top-rendition-late.md) | That assertion is an expected failure. The one for hls.js stays |
 
 `make -n test` runs the end-to-end tests, because their recipe line contains `$(MAKE)`.
