@@ -95,7 +95,7 @@ func TestLossOfMostDisksGivesNoURLASecondVersion(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, buildFakeArguments("--restart=false")...)
 	require.NoError(t, cluster.StopNode(t.Context(), "store-2", syscall.SIGKILL))
-	path, _ := fetchCurrentSegment(t, cluster, "synthetic-1", 0)
+	path, body := fetchCurrentSegment(t, cluster, "synthetic-1", 0)
 	restartStore(t, cluster, func() {
 		for _, name := range storeNames[:2] {
 			require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDirectory, name)))
@@ -103,6 +103,15 @@ func TestLossOfMostDisksGivesNoURLASecondVersion(t *testing.T) {
 	})
 	waitForStatusText(t, cluster, "purge --unreadable")
 	runProgram(t, playheadPath, "purge", "--data-dir", cluster.DataDirectory, "--unreadable")
+	// Until the gateway has reconnected to the store, it can serve the segment from its cache.
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(serverPollInterval) {
+		currentPath, currentBody := fetchCurrentSegment(t, cluster, "synthetic-1", 0)
+		if currentPath != path {
+			break
+		}
+		require.Equal(t, body, currentBody)
+		require.True(t, time.Now().Before(deadline), "the title still has the URL %s", path)
+	}
 	requireNewURL(t, cluster, path)
 }
 

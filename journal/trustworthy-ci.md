@@ -39,5 +39,7 @@ All ran on 32 cores beside other builds and tests.
 |---|---|---|
 | Ten browser tests, at 798398cd | `make test` depended on a variable that had left with a feature, so a fresh clone lacked the player's libraries. Every developer's checkout had them | The dependency is back |
 | Shaka reached 1080p at 36 s and at 52 s, instead of within 20 s | [Unknown](bugs/shaka-reaches-top-rendition-late.md) | That assertion is an expected failure. The one for hls.js stays |
+| `TestLossOfMostDisksGivesNoURLASecondVersion` got 200 for the old URL, once in three runs | Probably the gateway's cache, before it had reconnected to the store. The test did not compare the bytes | It waits for the new URL, and requires the same bytes until then |
+| The playback key after a click on the video's controls, once | Probably a key press between the change of the element's state and its event, at which the player takes the focus | The test waits for the event |
 
 `make -n test` runs the end-to-end tests, because their recipe line contains `$(MAKE)`.

@@ -164,9 +164,13 @@ describe("the player", { concurrency: 2 }, () => {
     await waitForPosition(page, 0);
     const { x, y, width, height } = (await page.locator("video").boundingBox()) ?? assert.fail("the video is hidden");
     await page.mouse.move(x + width / 2, y + height / 2);
-    for (const [left, bottom, condition] of /** @type {const} */ ([[24, 48, "video.paused"], [width / 2, 22, "video.currentTime > 50"]])) {
+    // The player takes the focus at these events, which follow the change of the element's state.
+    await page.$eval("video", (video) => {
+      for (const type of ["pause", "seeked"]) video.addEventListener(type, () => (video.dataset[type] = String(video.currentTime)));
+    });
+    for (const [left, bottom, condition] of /** @type {const} */ ([[24, 48, "pause"], [width / 2, 22, "seeked > 50"]])) {
       await page.mouse.click(x + left, y + height - bottom, { delay: 50 });
-      await waitForVideo(page, `${condition} && !video.seeking`);
+      await waitForVideo(page, `video.dataset.${condition} && video.paused && !video.seeking`);
       const wasMuted = await page.$eval("video", (video) => video.muted);
       await page.keyboard.press("m");
       assert.equal(await page.$eval("video", (video) => video.muted), !wasMuted);
