@@ -20,10 +20,10 @@ import (
 type Client struct {
 	// BaseURL is the root of the gateway, such as "http://127.0.0.1:8080" or "https://example.com/video".
 	BaseURL string
-	// FallbackURLs lists the other gateways of the cluster. A call moves to the next one after a broken connection, an isolated
-	// response, a busy must window, DemandResult.PrefersOtherGateway or 1 s of silence. Later calls start at the gateway that
-	// has answered. Without FallbackURLs, a proxy or a custom Transport, each address of the host of BaseURL
-	// counts as a gateway.
+	// FallbackURLs lists the other gateways of the cluster. A call moves after a broken connection, an isolated response,
+	// a busy must window, DemandResult.PrefersOtherGateway, or 0.75 s of silence while another gateway answers. Each Client
+	// tries the others in its own random order. Later calls start at the gateway that has answered.
+	// Without FallbackURLs, a proxy or a custom Transport, each address of the host of BaseURL counts as a gateway.
 	FallbackURLs []string
 	// Token, if set, is sent as a bearer token.
 	Token string
@@ -32,6 +32,8 @@ type Client struct {
 
 	// leftGateways has a bit for each gateway that a call has left, by its index modulo 32.
 	leftGateways uint32 //nolint:modernize // As for gatewayIndex.
+	// orderSeed is 0 until listUncalledGateways draws it.
+	orderSeed uint32 //nolint:modernize // As for gatewayIndex.
 	// gatewayIndex selects an element of listGateways.
 	gatewayIndex int32 //nolint:modernize // With an atomic.Int32, go vet would reject the programs that copy a Client.
 }

@@ -2,26 +2,28 @@ package hedge
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 )
 
-// checkInterval spreads the checks of FindResponsive, because all clients of a silent server send theirs at once.
-const checkInterval = 100 * time.Millisecond
+// These limits spread the checks of FindResponsive, because all clients of a silent server send theirs at once.
+const (
+	checkInterval     = 50 * time.Millisecond
+	maxOpenCheckCount = 6
+)
 
-// FindResponsive returns the first of count servers, other than excludedIndex, that passes check. It starts one check for
-// each checkInterval, in random order. isFound is false if all have failed, which they must do once ctx is done.
-func FindResponsive(
-	ctx context.Context, count, excludedIndex int, check func(ctx context.Context, index int) error,
-) (index int, isFound bool) {
-	results, offsets := make(chan int, count), rand.Perm(count-1)
-	for openCount, nextCheck := 0, time.After(0); ctx.Err() == nil && openCount+len(offsets) > 0; {
+// FindResponsive returns the first of candidates to pass check. It starts one check for each checkInterval, in the order
+// of candidates. isFound is false if all have failed, or if ctx is done. A check must end once ctx is done.
+func FindResponsive(ctx context.Context, candidates []int, check func(ctx context.Context, index int) error) (index int, isFound bool) {
+	results, nextCheck := make(chan int, len(candidates)), time.After(0)
+	for openCount := 0; ctx.Err() == nil && openCount+len(candidates) > 0; {
+		dueCheck := nextCheck
+		if len(candidates) == 0 || openCount == maxOpenCheckCount {
+			dueCheck = nil
+		}
 		select {
-		case <-nextCheck:
-			checked := (excludedIndex + 1 + offsets[0]) % count
-			if offsets, openCount = offsets[1:], openCount+1; len(offsets) > 0 {
-				nextCheck = time.After(checkInterval)
-			}
+		case <-dueCheck:
+			checked := candidates[0]
+			candidates, openCount, nextCheck = candidates[1:], openCount+1, time.After(checkInterval)
 			go func() {
 				if check(ctx, checked) != nil {
 					checked = -1
@@ -32,6 +34,7 @@ func FindResponsive(
 			if openCount--; index >= 0 {
 				return index, true
 			}
+		case <-ctx.Done():
 		}
 	}
 	return 0, false

@@ -3,6 +3,7 @@ package hedge
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,12 +14,14 @@ import (
 
 func TestFindResponsiveSkipsSilentServersAndSpreadsItsClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const serverCount, silentCount, clientCount = 48, 16, 1000
+		const serverCount, silentCount, clientCount, checkTimeout = 48, 16, 1000, 600 * time.Millisecond
 		var checkCount atomic.Int64
 		clientCounts := map[int]int{}
 		for range clientCount {
-			ctx, cancel := context.WithTimeout(t.Context(), (silentCount+1)*checkInterval+time.Millisecond)
-			index, isFound := FindResponsive(ctx, serverCount, 0, func(ctx context.Context, index int) error {
+			ctx, cancel := context.WithTimeout(t.Context(), (silentCount+1)*checkTimeout/maxOpenCheckCount)
+			index, isFound := FindResponsive(ctx, rand.Perm(serverCount), func(ctx context.Context, index int) error {
+				ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+				defer cancel()
 				if checkCount.Add(1); index < silentCount {
 					<-ctx.Done()
 				}
@@ -31,7 +34,7 @@ func TestFindResponsiveSkipsSilentServersAndSpreadsItsClients(t *testing.T) {
 		}
 		require.Len(t, clientCounts, serverCount-silentCount)
 		require.Less(t, checkCount.Load(), int64(2*clientCount))
-		_, isFound := FindResponsive(t.Context(), 3, 0, func(context.Context, int) error { return errors.New("not ready") })
+		_, isFound := FindResponsive(t.Context(), []int{1, 2}, func(context.Context, int) error { return errors.New("not ready") })
 		require.False(t, isFound)
 	})
 }
