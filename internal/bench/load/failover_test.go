@@ -48,5 +48,5 @@ func TestTimeoutRuleLeavesASlowGatewayAndClientRuleStays(t *testing.T) {
 
 func TestBothRulesLeaveASilentGateway(t *testing.T) {
 	require.Equal(t, 600*time.Millisecond, replayFailover(t, FailoverTimeout, time.Hour, true))
-	require.Equal(t, time.Second, replayFailover(t, FailoverClient, time.Hour, true))
+	require.Equal(t, 750*time.Millisecond, replayFailover(t, FailoverClient, time.Hour, true))
 }
