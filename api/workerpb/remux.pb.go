@@ -326,42 +326,6 @@ func (x *RemuxResponse) GetStagesUs() []uint32 {
 	return nil
 }
 
-type ProbeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProbeResponse) Reset() {
-	*x = ProbeResponse{}
-	mi := &file_workerpb_remux_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProbeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProbeResponse) ProtoMessage() {}
-
-func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_remux_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
-func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_workerpb_remux_proto_rawDescGZIP(), []int{3}
-}
-
 type FaultResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -370,7 +334,7 @@ type FaultResponse struct {
 
 func (x *FaultResponse) Reset() {
 	*x = FaultResponse{}
-	mi := &file_workerpb_remux_proto_msgTypes[4]
+	mi := &file_workerpb_remux_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +346,7 @@ func (x *FaultResponse) String() string {
 func (*FaultResponse) ProtoMessage() {}
 
 func (x *FaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_workerpb_remux_proto_msgTypes[4]
+	mi := &file_workerpb_remux_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +359,7 @@ func (x *FaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultResponse.ProtoReflect.Descriptor instead.
 func (*FaultResponse) Descriptor() ([]byte, []int) {
-	return file_workerpb_remux_proto_rawDescGZIP(), []int{4}
+	return file_workerpb_remux_proto_rawDescGZIP(), []int{3}
 }
 
 var File_workerpb_remux_proto protoreflect.FileDescriptor
@@ -431,10 +395,8 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	" \x01(\aR\x05epoch\x12$\n" +
 	"\x0ecommit_time_us\x18\v \x01(\x03R\fcommitTimeUs\x12\x1b\n" +
 	"\tstages_us\x18\x14 \x03(\rR\bstagesUs\"\x0f\n" +
-	"\rProbeResponse\"\x0f\n" +
-	"\rFaultResponse2\xad\x01\n" +
-	"\fRemuxService\x12K\n" +
-	"\x05Probe\x12\x1f.playhead.scheduler.v1.TitleRef\x1a!.playhead.worker.v1.ProbeResponse\x12P\n" +
+	"\rFaultResponse2`\n" +
+	"\fRemuxService\x12P\n" +
 	"\vReportFault\x12\x1e.playhead.scheduler.v1.Failure\x1a!.playhead.worker.v1.FaultResponseB)Z'github.com/dimora/playhead/api/workerpbb\x06proto3"
 
 var (
@@ -449,27 +411,24 @@ func file_workerpb_remux_proto_rawDescGZIP() []byte {
 	return file_workerpb_remux_proto_rawDescData
 }
 
-var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_workerpb_remux_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_workerpb_remux_proto_goTypes = []any{
 	(*RemuxRequest)(nil),         // 0: playhead.worker.v1.RemuxRequest
 	(*Scan)(nil),                 // 1: playhead.worker.v1.Scan
 	(*RemuxResponse)(nil),        // 2: playhead.worker.v1.RemuxResponse
-	(*ProbeResponse)(nil),        // 3: playhead.worker.v1.ProbeResponse
-	(*FaultResponse)(nil),        // 4: playhead.worker.v1.FaultResponse
-	(*schedulerpb.TitleRef)(nil), // 5: playhead.scheduler.v1.TitleRef
-	(*schedulerpb.Failure)(nil),  // 6: playhead.scheduler.v1.Failure
+	(*FaultResponse)(nil),        // 3: playhead.worker.v1.FaultResponse
+	(*schedulerpb.TitleRef)(nil), // 4: playhead.scheduler.v1.TitleRef
+	(*schedulerpb.Failure)(nil),  // 5: playhead.scheduler.v1.Failure
 }
 var file_workerpb_remux_proto_depIdxs = []int32{
-	5, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
+	4, // 0: playhead.worker.v1.RemuxRequest.title:type_name -> playhead.scheduler.v1.TitleRef
 	1, // 1: playhead.worker.v1.RemuxRequest.awaited_scan:type_name -> playhead.worker.v1.Scan
-	6, // 2: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
+	5, // 2: playhead.worker.v1.RemuxResponse.failure:type_name -> playhead.scheduler.v1.Failure
 	1, // 3: playhead.worker.v1.RemuxResponse.pending_scan:type_name -> playhead.worker.v1.Scan
-	5, // 4: playhead.worker.v1.RemuxService.Probe:input_type -> playhead.scheduler.v1.TitleRef
-	6, // 5: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
-	3, // 6: playhead.worker.v1.RemuxService.Probe:output_type -> playhead.worker.v1.ProbeResponse
-	4, // 7: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
+	5, // 4: playhead.worker.v1.RemuxService.ReportFault:input_type -> playhead.scheduler.v1.Failure
+	3, // 5: playhead.worker.v1.RemuxService.ReportFault:output_type -> playhead.worker.v1.FaultResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name
@@ -486,7 +445,7 @@ func file_workerpb_remux_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_workerpb_remux_proto_rawDesc), len(file_workerpb_remux_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

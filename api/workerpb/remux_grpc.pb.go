@@ -20,7 +20,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RemuxService_Probe_FullMethodName       = "/playhead.worker.v1.RemuxService/Probe"
 	RemuxService_ReportFault_FullMethodName = "/playhead.worker.v1.RemuxService/ReportFault"
 )
 
@@ -30,8 +29,6 @@ const (
 //
 // RemuxService lets gateways get the segments of copied tracks without a claim. The remux itself is a call over HTTP: see http.go.
 type RemuxServiceClient interface {
-	// Probe publishes the manifest of a title, beside the worker's claims.
-	Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error)
 	// ReportFault states that another worker has built the segment for which this one returned the failure.
 	ReportFault(ctx context.Context, in *schedulerpb.Failure, opts ...grpc.CallOption) (*FaultResponse, error)
 }
@@ -42,16 +39,6 @@ type remuxServiceClient struct {
 
 func NewRemuxServiceClient(cc grpc.ClientConnInterface) RemuxServiceClient {
 	return &remuxServiceClient{cc}
-}
-
-func (c *remuxServiceClient) Probe(ctx context.Context, in *schedulerpb.TitleRef, opts ...grpc.CallOption) (*ProbeResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ProbeResponse)
-	err := c.cc.Invoke(ctx, RemuxService_Probe_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *remuxServiceClient) ReportFault(ctx context.Context, in *schedulerpb.Failure, opts ...grpc.CallOption) (*FaultResponse, error) {
@@ -70,8 +57,6 @@ func (c *remuxServiceClient) ReportFault(ctx context.Context, in *schedulerpb.Fa
 //
 // RemuxService lets gateways get the segments of copied tracks without a claim. The remux itself is a call over HTTP: see http.go.
 type RemuxServiceServer interface {
-	// Probe publishes the manifest of a title, beside the worker's claims.
-	Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error)
 	// ReportFault states that another worker has built the segment for which this one returned the failure.
 	ReportFault(context.Context, *schedulerpb.Failure) (*FaultResponse, error)
 	mustEmbedUnimplementedRemuxServiceServer()
@@ -84,9 +69,6 @@ type RemuxServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRemuxServiceServer struct{}
 
-func (UnimplementedRemuxServiceServer) Probe(context.Context, *schedulerpb.TitleRef) (*ProbeResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
-}
 func (UnimplementedRemuxServiceServer) ReportFault(context.Context, *schedulerpb.Failure) (*FaultResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportFault not implemented")
 }
@@ -109,24 +91,6 @@ func RegisterRemuxServiceServer(s grpc.ServiceRegistrar, srv RemuxServiceServer)
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&RemuxService_ServiceDesc, srv)
-}
-
-func _RemuxService_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(schedulerpb.TitleRef)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RemuxServiceServer).Probe(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: RemuxService_Probe_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RemuxServiceServer).Probe(ctx, req.(*schedulerpb.TitleRef))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _RemuxService_ReportFault_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -154,10 +118,6 @@ var RemuxService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "playhead.worker.v1.RemuxService",
 	HandlerType: (*RemuxServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Probe",
-			Handler:    _RemuxService_Probe_Handler,
-		},
 		{
 			MethodName: "ReportFault",
 			Handler:    _RemuxService_ReportFault_Handler,

@@ -3,12 +3,10 @@ package worker
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/dimora/playhead/api/schedulerpb"
@@ -31,7 +29,6 @@ const (
 // Remuxer builds the segments of copied tracks. It follows executor.Executor.
 type Remuxer interface {
 	Remux(ctx context.Context, request *workerpb.RemuxRequest, requestScan executor.ScanRequester) (*workerpb.RemuxResponse, error)
-	Probe(ctx context.Context, title segment.TitleRef) error
 }
 
 type remuxServer struct {
@@ -40,19 +37,17 @@ type remuxServer struct {
 	*worker
 
 	remuxer                              Remuxer
-	probeSlot                            *semaphore.Weighted
 	remuxPermits                         *fairshare.Limiter[string]
 	isBusy                               func() bool
 	onFault                              func(message string)
 	faultLimiter                         rate.Sometimes
-	isHeavilyLoaded                      atomic.Bool
 	remuxCount, remuxBytes, declineCount prometheus.Counter
 }
 
 func newRemuxServer(owner *worker, config Config) *remuxServer {
 	metrics, permitCount := promauto.With(owner.node.Metrics), int64(remuxesPerCore*max(config.Cores, config.Slots))
 	return &remuxServer{
-		worker: owner, remuxer: config.Remuxer, isBusy: config.IsBusy, probeSlot: semaphore.NewWeighted(1),
+		worker: owner, remuxer: config.Remuxer, isBusy: config.IsBusy,
 		remuxPermits: fairshare.NewLimiter(fairshare.NewSemaphore[string](permitCount), &fairshare.Stalls[string]{},
 			fairshare.StallLimits{RetryWeight: permitCount / 2, OverflowWeight: 8 * permitCount}),
 		faultLimiter: rate.Sometimes{Interval: minFaultInterval},
@@ -121,16 +116,4 @@ func (s *remuxServer) runRequest(ctx context.Context, request *workerpb.RemuxReq
 func (s *remuxServer) ReportFault(_ context.Context, failure *schedulerpb.Failure) (*workerpb.FaultResponse, error) {
 	s.faultLimiter.Do(func() { s.onFault("remux: " + failure.GetMessage()) })
 	return &workerpb.FaultResponse{}, nil
-}
-
-// Probe implements workerpb.RemuxServiceServer.
-func (s *remuxServer) Probe(ctx context.Context, title *schedulerpb.TitleRef) (*workerpb.ProbeResponse, error) {
-	if s.isHeavilyLoaded.Load() {
-		return &workerpb.ProbeResponse{}, nil
-	}
-	if err := s.probeSlot.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.probeSlot.Release(1)
-	return &workerpb.ProbeResponse{}, s.remuxer.Probe(ctx, title.Decode())
 }

@@ -16,9 +16,8 @@ const (
 	initialRequestCost = 8 * time.Millisecond
 	// maxRemuxShare leaves what the kernel gives an encode on a saturated core.
 	maxRemuxShare = 0.9
-	// Above lightRemuxShare, probes are a large part of the load. They then save CPU time instead of latency, and above
-	// heavyRemuxShare a direct probe, which duplicates a claim, is refused. See journal/remux-cost.md.
-	lightRemuxShare, heavyRemuxShare = 0.1, 0.2
+	// Above lightRemuxShare, probes save CPU time instead of latency. See journal/remux-cost.md.
+	lightRemuxShare = 0.1
 )
 
 // remuxLoad counts the work that runs in the worker's own process. It is safe for concurrent use.
@@ -43,7 +42,7 @@ func (l *remuxLoad) addClaim(track segment.Track) (endClaim func()) {
 // measureRemuxShare keeps claim.Report.RemuxShare current for the worker's lifetime.
 // Encoders are child processes, so while remuxes or scans arrive, the worker's own CPU time is taken to be theirs.
 // An index pass takes the rest of its core, so during one their time is that which they had before.
-func (w *worker) measureRemuxShare(server *remuxServer, config Config) {
+func (w *worker) measureRemuxShare(config Config) {
 	share, requestCost := average.Moving{SampleCount: remuxLoadSpan}, average.Moving{Mean: float64(initialRequestCost)}
 	for previous := readCPUTime(); wait.Sleep(w.lifetime, remuxLoadInterval) == nil; {
 		current, requestCount := readCPUTime(), float64(w.load.requestCount.Swap(0))
@@ -57,7 +56,6 @@ func (w *worker) measureRemuxShare(server *remuxServer, config Config) {
 		previous = current
 		spareCores := float64(max(config.Cores-config.Slots, 0))
 		share.AddSample(min(max(usedCores-spareCores, 0)/float64(config.Slots), maxRemuxShare), remuxLoadSpan)
-		server.isHeavilyLoaded.Store(share.Mean > heavyRemuxShare)
 		w.update(func(time.Duration) { w.remuxShare = share.Mean })
 	}
 }

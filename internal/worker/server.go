@@ -24,7 +24,7 @@ func (w *worker) serveNodes(config Config) {
 		w.update(func(time.Duration) { w.remuxFaults = slices.Repeat([]string{message}, len(w.remuxFaults)) })
 	}
 	if config.Settings.Name != profile.NameFake { // The fake encoder runs in this process.
-		w.goroutines.Go(func() { w.measureRemuxShare(remuxes, config) })
+		w.goroutines.Go(func() { w.measureRemuxShare(config) })
 	}
 	workerpb.RegisterRemuxServiceServer(server, remuxes)
 	if config.Slices != nil {

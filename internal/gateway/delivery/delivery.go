@@ -33,7 +33,6 @@ const (
 // Workers builds the segments of copied tracks, as workerclient.Pool does.
 type Workers interface {
 	HasReachableWorker() bool
-	StartProbe(title segment.TitleRef)
 	Remux(ctx context.Context, request *workerpb.RemuxRequest, position time.Duration) (workerclient.Result, error)
 }
 

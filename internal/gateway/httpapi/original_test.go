@@ -28,13 +28,11 @@ import (
 
 // fakeWorkers builds formatSegmentBody in a second.
 type fakeWorkers struct {
-	remuxCount, probeCount     atomic.Int64
+	remuxCount                 atomic.Int64
 	isUnreachable, needsEncode bool
 	// loseRace, if set, runs instead of a publish.
 	loseRace func()
 }
-
-func (w *fakeWorkers) StartProbe(segment.TitleRef) { w.probeCount.Add(1) }
 
 func (w *fakeWorkers) HasReachableWorker() bool { return !w.isUnreachable }
 
@@ -148,17 +146,6 @@ func TestRequestForAnAlignedSegmentIsMustDemandForAllItsSources(t *testing.T) {
 				return stated.Tracks[0] == segment.Track360p && stated.Windows[0] == newWindow(demand.Must, 4, 9)
 			}), "%v", h.schedulers.listDemands())
 			h.requireProblem(waitForResponse(), http.StatusServiceUnavailable, problem.Busy)
-		})
-	}
-}
-
-func TestProbeBypassesTheQueueOnlyUnderOverload(t *testing.T) {
-	for expectedCount, isOverloaded := range []bool{false, true} {
-		runTest(t, func(h *harness) {
-			h.catalog.setRevision("new.mp4", "first")
-			h.schedulers.backpressure.IsBusy[demand.Soon] = isOverloaded
-			h.requireProblem(h.sendGet("/v1/titles/new.mp4"), http.StatusServiceUnavailable, problem.Busy)
-			require.EqualValues(h, expectedCount, h.workers.probeCount.Load())
 		})
 	}
 }

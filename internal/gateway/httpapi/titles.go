@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/client"
-	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titleindex"
@@ -201,10 +200,6 @@ func (s *server) getManifest(c *call, version segment.TitleVersion) (titles.Mani
 		title, err := s.Titles.RequireCurrentVersion(c.getContext(), c.titleID, version.Version)
 		if err != nil {
 			return err
-		}
-		if s.Schedulers.GetBackpressure(title.TitleHash).IsBusy[demand.Soon] {
-			// The title may have an original, whose viewer must not wait behind encodes.
-			s.Workers.StartProbe(title)
 		}
 		isHeld = true
 		return s.holdRequest(c, viewer.Title{TitleRef: title}, version.Key(segment.TrackManifest, 0), 0)

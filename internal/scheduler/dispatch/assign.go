@@ -11,6 +11,7 @@ import (
 
 // pushClaims hands out work, most urgent first, while a slot is free or can be preempted.
 func (q *workQueue) pushClaims() {
+	q.releaseWaitingProbes()
 	q.pushInputBoundClaims()
 	for len(q.pool.targets) > 0 {
 		target := q.pool.targets[0].Value

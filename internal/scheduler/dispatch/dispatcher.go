@@ -69,6 +69,8 @@ type environment struct {
 	reachedSlotCount int
 	// mustSlotCount is the number of slots whose work cannot be preempted, and probeCount that of the scheduler's probes.
 	mustSlotCount, probeCount int
+	// stalledProbeCount is the part of probeCount that has waited for its source for long, and so uses no CPU time.
+	stalledProbeCount int
 	// remuxSlots is the part of slotCount that remuxes use.
 	remuxSlots        float64
 	storeBackpressure demand.Backpressure

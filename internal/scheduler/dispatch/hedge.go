@@ -14,7 +14,7 @@ const checkedLeasesPerSlot = 4
 func (t *leaseTable) checkWorkers() {
 	var silentWorkers []*worker
 	var overdueLeases []*lease
-	t.slotCount, t.reachedSlotCount, t.mustSlotCount, t.probeCount, t.remuxSlots = 0, 0, 0, 0, 0
+	t.slotCount, t.reachedSlotCount, t.mustSlotCount, t.probeCount, t.stalledProbeCount, t.remuxSlots = 0, 0, 0, 0, 0, 0
 	for _, node := range t.pool.targets {
 		checked := node.Value
 		if checked.silentTicks++; checked.isSilent() {
@@ -32,7 +32,9 @@ func (t *leaseTable) checkWorkers() {
 				continue
 			}
 			if held.Track == segment.TrackManifest && held.Tier == demand.Must {
-				t.probeCount++
+				if t.probeCount++; held.isStalled {
+					t.stalledProbeCount++
+				}
 			}
 			t.costs.recordOverrun(t.now, held)
 			if t.isOverdue(held) {

@@ -112,28 +112,6 @@ func TestTheStatusFollowsTheVerdictOfEachIndexPass(t *testing.T) {
 	}
 }
 
-func TestNewcomersProbesWaitWhileRemuxesFillTheWorkers(t *testing.T) {
-	h := newSchedulerHarness(t, dispatch.Config{})
-	reportLoad := func(share float64) []claim.Claim {
-		return h.advanceTime(5*time.Second, func() []claim.Claim {
-			return h.sendReport(1, claim.Report{Slots: claim.Slots{claim.IdleSlack}, RemuxShare: share})
-		})
-	}
-	requestProbe := func(id demand.ID, titleID string, stage demand.Stage) []claim.Claim {
-		return h.stateDemand(id, demand.Demand{
-			Title: newTitle(titleID), Tracks: []segment.Track{segment.TrackManifest}, Session: demand.Session{Stage: stage},
-			Windows: []demand.Window{{Tier: demand.Must, Range: segment.Range{End: 1}}},
-		})
-	}
-	reportLoad(0.9)
-	require.Empty(t, requestProbe(1, "a", demand.Newcomer))
-	require.Empty(t, requestProbe(2, "b", demand.Newcomer))
-	h.completeClaim(requireClaims(t, "c:0", requestProbe(3, "c", demand.Playing))[0], time.Millisecond)
-	require.Empty(t, reportLoad(0.9))
-	require.Empty(t, reportLoad(0.8), "a backlog lowers the limit")
-	require.Len(t, reportLoad(0.6), 1, "a probe in progress counts as load")
-}
-
 func TestAJobGetsItsShareWhileLookAheadWorkTakesEverySlot(t *testing.T) {
 	const slotCount, passTime, duration = 10, time.Second, 50 * time.Second
 	h := newSchedulerHarness(t, dispatch.Config{})

@@ -1,12 +1,10 @@
 package dispatch
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/scheduler/timeheap"
 	"github.com/dimora/playhead/internal/segment"
 )
 
@@ -16,8 +14,7 @@ type queueClass int
 
 // The classes are in the order in which a cursor passes through them.
 const (
-	// classWaitingProbe holds the probes while remuxes and scans fill the workers, and gets no claims. The
-	// viewer of an original states no other demand, so this is its admission.
+	// classWaitingProbe holds the probes of newcomers while isRemuxBound is true, and gets no claims.
 	classWaitingProbe queueClass = iota
 	// classBulk holds the requests of download tools. Its floor leaves them the capacity that viewers do not need.
 	classBulk
@@ -46,12 +43,11 @@ func (q *workQueue) classifyCursor(current *cursor) queueClass {
 	}
 }
 
-// isRemuxBound reports whether new probes wait. A backlog would restart all at once, so those in progress count too.
+// isRemuxBound reports whether the probes in progress need all the CPU time that remuxes leave. Workers report a
+// share below 1, so it is false without such probes, and a backlog drains at any load.
 func (q *workQueue) isRemuxBound() bool {
-	if q.hasProbeBacklog && q.remuxSlots > 0 {
-		return q.remuxSlots+q.tuning.ProbeLoad*float64(q.probeCount) > q.tuning.MaxOverloadRemuxLoad*float64(q.slotCount)
-	}
-	return q.remuxSlots > q.tuning.MaxRemuxLoad*float64(q.slotCount)
+	probeSlots := q.tuning.ProbeLoad * float64((q.probeCount-q.stalledProbeCount)*q.ledger.CountSchedulers())
+	return probeSlots > float64(q.slotCount)-q.remuxSlots
 }
 
 // limitUrgency applies the floor of class to slack.
@@ -85,10 +81,6 @@ func (q *workQueue) detectOverload() {
 	if q.ledger.GetSums().WaitingCount == 0 {
 		q.noneWaitingAt = q.now
 	}
-	q.hasProbeBacklog = slices.ContainsFunc(q.queues[:], func(queue timeheap.Heap[*cursor]) bool {
-		return len(queue) > 0 && queue[0].Value.track.id == segment.TrackManifest &&
-			q.now-queue[0].Value.entersAt > q.tuning.OverloadWait
-	})
 	q.hasLateWork = q.hasQueuedLongerThan(demand.MustDeadline)
 	if q.now-q.noneWaitingAt > q.tuning.OverloadWait || q.hasQueuedLongerThan(q.tuning.OverloadWait) {
 		q.overloadedUntil = q.now + q.tuning.OverloadHold

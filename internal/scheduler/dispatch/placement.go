@@ -37,12 +37,16 @@ func (p *workerPool) findFastestWorker(excluded *worker) (best *worker) {
 	return best
 }
 
-// isInputBound reports whether the claims of a track mostly wait for the source. Probes
-// and copied audio do if the source is remote, which is assumed until one has been timed.
-func (p *claimPlanner) isInputBound(claimed *track) bool {
-	id := claimed.id
+// isInputBound reports whether the next claim of a cursor needs no slot. Probes and copied audio mostly wait for the source
+// if it is remote, which is assumed until one has been timed. A viewer's probe needs none with any source: the
+// title may have an original, which must not wait behind encodes.
+func (p *claimPlanner) isInputBound(first *cursor) bool {
+	id := first.track.id
+	if id == segment.TrackManifest && first.viewer.findTier(first.index) == demand.Must && !first.viewer.session.isBulk() {
+		return true
+	}
 	return id.Kind() != segment.KindVideo && (p.costs.readTimes[findProfile(id)].SampleCount == 0 ||
-		p.costs.scaleWork(computeWork(nil, id, step{}), claimed, nil) < p.costs.getReadTime(id, false))
+		p.costs.scaleWork(computeWork(nil, id, step{}), first.track, nil) < p.costs.getReadTime(id, false))
 }
 
 func (w *worker) takesInputBoundClaim() bool {
@@ -76,13 +80,28 @@ func (q *workQueue) expediteIfInputBound(queued *cursor) {
 
 func (q *workQueue) isInputBoundMustWork(queued *cursor) bool {
 	return queued.node.Owner != nil && queued.node.Owner != &q.queues[classWaitingProbe] &&
-		q.planner.isInputBound(queued.track) && queued.track.isUntried(queued.index) &&
+		q.planner.isInputBound(queued) && queued.track.isUntried(queued.index) &&
 		queued.viewer.findTier(queued.index) == demand.Must && !queued.viewer.session.isBulk()
+}
+
+// releaseWaitingProbes sends waiting probes, oldest first, until isRemuxBound is true again or one finds no worker.
+func (q *workQueue) releaseWaitingProbes() {
+	for waiting := &q.queues[classWaitingProbe]; len(*waiting) > 0 && !q.isRemuxBound(); {
+		first := (*waiting)[0].Value
+		q.updateCursor(first)
+		q.expediteIfInputBound(first)
+		if q.pushInputBoundClaims(); q.isInputBoundMustWork(first) {
+			return
+		}
+	}
 }
 
 // pushInputBoundClaims leaves the cursors for which it finds no worker in their queues.
 func (q *workQueue) pushInputBoundClaims() {
 	for _, queued := range q.inputBound {
+		if queued.node.Owner != nil && queued.track.id == segment.TrackManifest {
+			q.updateCursor(queued) // The previous claims count toward isRemuxBound.
+		}
 		for q.isInputBoundMustWork(queued) && queued.track.title.isSchedulable() {
 			target := q.pool.findInputBoundTarget()
 			if target == nil {

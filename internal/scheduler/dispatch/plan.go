@@ -34,7 +34,7 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		planned.Slack = max(slack, demand.MustHorizon) // Must work always preempts it.
 		return planned
 	}
-	planned.IsInputBound = p.isInputBound(first.track) && holder.takesInputBoundClaim()
+	planned.IsInputBound = p.isInputBound(first) && holder.takesInputBoundClaim()
 	if planned.IsExclusive = p.isWorthAllCores(first, holder); planned.IsExclusive {
 		planned.IsBlocking = false // The rest of a blocking run would repeat the pre-roll.
 	} else {

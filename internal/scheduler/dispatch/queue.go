@@ -31,8 +31,6 @@ type workQueue struct {
 	inputBound []*cursor
 	// hasLateWork means that a queued segment had missed its deadline at the last tick. Until then, audiences do not matter.
 	hasLateWork bool
-	// hasProbeBacklog means that a probe had queued for OverloadWait at the last tick.
-	hasProbeBacklog bool
 	// noneWaitingAt is the last tick at which no session waited, and overloadedUntil the time until which far tiers are refused.
 	noneWaitingAt, overloadedUntil time.Duration
 }
@@ -182,8 +180,8 @@ func (q *workQueue) findClaimable(current *track, window demand.Window, urgent *
 func (q *workQueue) findHead() (*cursor, time.Duration) {
 	var head *cursor
 	headSlack := claim.IdleSlack
-	for class := range classCount {
-		if first := q.findClassHead(class); first != nil && class != classWaitingProbe {
+	for class := classBulk; class < classCount; class++ {
+		if first := q.findClassHead(class); first != nil {
 			if slack := q.limitUrgency(class, first.node.Key-q.now); slack < headSlack {
 				head, headSlack = first, slack
 			}

@@ -163,10 +163,7 @@ type Tuning struct {
 	ReadyHorizon time.Duration
 	// ConfirmationTime is the time for which a higher rate or rendition must fit before the admission covers it.
 	ConfirmationTime time.Duration
-	// Probes wait while remuxes, scans and probes use MaxRemuxLoad of the slots, or MaxOverloadRemuxLoad once they queue.
-	// A burst of plays ends, but a lasting load above the second delays seeks: see journal/scans-and-index-claims.md.
-	MaxRemuxLoad, MaxOverloadRemuxLoad float64
-	// ProbeLoad is the share of a slot that a play uses while it starts.
+	// ProbeLoad is the share of a slot that a probe in progress uses. Those of newcomers get the slots that remuxes leave.
 	ProbeLoad float64
 	// A queueing time of OverloadWait refuses far tiers, until OverloadHold after it has ended.
 	OverloadWait, OverloadHold, BusyRetryAfter time.Duration
@@ -205,8 +202,8 @@ func NewDefault() *Tuning {
 		ErrorSessionCount: 3, MaxErrorShare: 0.4, MaxBlockingShare: 0.05, MaxBriefBacklog: 2 * time.Second,
 		MinKeptShare: 0.75, MinSlotUtilization: 0.75, MinClientQuota: 4, SlotsPerQuota: 4, ProbeQuotaPerSlot: 8,
 		DelayPerSession: time.Minute, SettledSegmentCount: 5, ReserveRatio: 1.4, SeekWeight: 0.25, SeekPartCount: 3,
-		ReadyHorizon: 10 * time.Minute, ConfirmationTime: 3 * time.Second, MaxRemuxLoad: 0.85, MaxOverloadRemuxLoad: 0.7,
-		ProbeLoad: 0.15, OverloadWait: 2 * time.Second, OverloadHold: time.Second, BusyRetryAfter: 5 * time.Second,
+		ReadyHorizon: 10 * time.Minute, ConfirmationTime: 3 * time.Second, ProbeLoad: 0.15,
+		OverloadWait: 2 * time.Second, OverloadHold: time.Second, BusyRetryAfter: 5 * time.Second,
 	}
 }
 
@@ -227,7 +224,7 @@ func (t *Tuning) Validate() error {
 		{t.MaxPeakLoad >= 1 && t.MaxPeakLoad <= t.MaxAdmittedLoad, "1 <= MaxPeakLoad <= MaxAdmittedLoad"},
 		{t.MinQuarantine <= t.MaxQuarantine, "MinQuarantine <= MaxQuarantine"},
 		{t.AmortizedRunLength <= claim.MaxSegmentCount, "AmortizedRunLength <= claim.MaxSegmentCount"},
-		{max(t.BackgroundShare, t.StoreUtilization, t.MaxErrorShare, t.MinKeptShare, t.MaxRemuxLoad) <= 1, "shares of at most 1"},
+		{max(t.BackgroundShare, t.StoreUtilization, t.MaxErrorShare, t.MinKeptShare) <= 1, "shares of at most 1"},
 	} {
 		if !rule.isMet {
 			return fmt.Errorf("the tuning is inconsistent, expected %s", rule.text)

@@ -207,7 +207,7 @@ func TestProbeCallEndsWithItsContext(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), publishTimeout/2)
 		defer cancel()
 		startTime := time.Now()
-		require.ErrorIs(t, executor.Probe(ctx, testTitle), context.DeadlineExceeded)
+		require.ErrorIs(t, executor.runProbe(ctx, testTitle, 0), context.DeadlineExceeded)
 		require.Equal(t, publishTimeout/2, time.Since(startTime))
 	})
 }

@@ -42,6 +42,6 @@ func TestProbeWithoutAClaimStopsAtAMissingChunk(t *testing.T) {
 	prober := &readingProber{}
 	executor := New(Config{Catalog: damagedCatalog{}, Profile: testProfile, Store: emptyStore{}, Encoder: prober})
 	t.Cleanup(executor.Close)
-	require.Equal(t, problem.IncompleteProbe, problem.GetCode(executor.Probe(t.Context(), testTitle)))
+	require.Equal(t, problem.IncompleteProbe, problem.GetCode(executor.runProbe(t.Context(), testTitle, 0)))
 	require.True(t, prober.isCancelled)
 }

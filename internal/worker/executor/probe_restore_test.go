@@ -41,7 +41,7 @@ func probeThroughRestore(t *testing.T, store *restorableStore, title segment.Tit
 		Store: restoredDuringManifestStore{store, &sync.Once{}},
 	})
 	defer executor.Close()
-	return executor.Probe(t.Context(), title)
+	return executor.runProbe(t.Context(), title, 0)
 }
 
 func TestProbeThatCrossesARestoreStoresItsPagesAgain(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/source/blockcache"
 	"github.com/dimora/playhead/internal/stage"
-	"github.com/dimora/playhead/internal/store/model"
 )
 
 // maxPairBytes is within the store's limit on an object.
@@ -151,14 +150,6 @@ func (e *Executor) addCopies(
 		response.Segments, response.Digests = append(response.Segments, copied.Data), append(response.Digests, copied.Digest[:])
 	}
 	return nil
-}
-
-// Probe makes the manifest of title ready without a claim. It leaves a title with an unreadable chunk to the claims.
-func (e *Executor) Probe(ctx context.Context, title segment.TitleRef) error {
-	if _, err := e.config.Store.Get(ctx, title.Key(segment.TrackManifest, 0)); !errors.Is(err, model.ErrNotFound) {
-		return err
-	}
-	return e.runProbe(ctx, title, 0)
 }
 
 // runProbe publishes the manifest at index of title.

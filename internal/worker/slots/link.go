@@ -202,7 +202,7 @@ func (m *Manager) sendReports() {
 			schedulerLink.unanswered = append(schedulerLink.unanswered, report.RequestCount)
 		}
 		report.Slots, report.InputBoundCount = slices.Clone(slots), len(m.inputBound)
-		report.StalledClaims = listClaims(schedulerLink, (*job).isStalled, m.running, m.stalled)
+		report.StalledClaims = listClaims(schedulerLink, (*job).isStalled, m.running, m.stalled, m.inputBound)
 		report.HeldClaims = listClaims(schedulerLink, func(listed *job) bool { return listed.isHeld }, m.running, m.waiting, m.held)
 		report.ScanDemands = m.listScanDemands(schedulerLink)
 		m.relaySchedulerStates(report)

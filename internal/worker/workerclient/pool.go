@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
@@ -55,7 +54,6 @@ type Pool struct {
 	// meanLatency and meanTransferTime are moving averages over the calls to all workers, in nanoseconds.
 	meanLatency, meanTransferTime atomic.Int64
 	remuxHedging                  hedge.Policy
-	probes                        singleflight.Group
 	// minRoundTrip is the least time outside a worker until the first byte of a response, in nanoseconds, or zero.
 	minRoundTrip atomic.Int64
 	// silentCheckCount is the number of calls of CheckContact since the last response of any worker.

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dimora/playhead/api/schedulerpb"
 	"github.com/dimora/playhead/api/workerpb"
 	"github.com/dimora/playhead/internal/media"
 	"github.com/dimora/playhead/internal/problem"
@@ -23,7 +22,6 @@ const (
 	routingPeriod = time.Minute
 	// workerPollInterval applies while no worker is reachable.
 	workerPollInterval = 50 * time.Millisecond
-	probeTimeout       = 8 * time.Second
 )
 
 // Result is the response of a worker.
@@ -103,17 +101,4 @@ func (p *Pool) openResponse(key segment.Key, response *workerpb.RemuxResponse) (
 		built = append(built, object)
 	}
 	return built, nil
-}
-
-// StartProbe asks a worker to probe title at once, unless such a call is in progress. The caller also demands the probe.
-func (p *Pool) StartProbe(title segment.TitleRef) {
-	p.probes.DoChan(title.String(), func() (any, error) {
-		member := p.selectWorker(uint64(title.Version), nil)
-		if member == nil {
-			return nil, nil
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-		defer cancel()
-		return workerpb.NewRemuxServiceClient(member.connection).Probe(ctx, schedulerpb.EncodeTitleRef(title))
-	})
 }
