@@ -411,6 +411,7 @@ components:
             A byte that is not UTF-8 appears as U+FFFD and two hexadecimal digits.
           items: {type: string}
         next_cursor: {type: string, description: Empty after the last page.}
+        is_incomplete: {type: boolean, description: "Present if a search covers an unavailable directory, whose titles can be missing."}
 
     Title:
       type: object

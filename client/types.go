@@ -32,6 +32,8 @@ type TitleList struct {
 	Directories []string `json:"directories"`
 	// NextCursor is empty after the last page.
 	NextCursor string `json:"next_cursor"`
+	// IsIncomplete marks a search that covers an unavailable directory, whose titles can be missing.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }
 
 // Title describes the current version of a title. Its URLs start with "/" and have no query.

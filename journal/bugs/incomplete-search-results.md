@@ -9,7 +9,7 @@
 - **Cause:** a failed directory took its names from the previous list, which a first scan lacks. An empty mount point passed for an
   empty directory. Either result was then shared as complete.
 - **Fix:** a scan records its gaps: the directories that failed, and those that are empty and so can be mount points.
-  - A first scan lists its failed directories again before it ends: in S3 until they answer, and on a disk for 10 s.
+  - A first scan lists its failed directories again before it ends: see [its limit](failing-prefix-blocks-searches.md).
   - Later, only the failed directories are listed again, until the next whole scan.
   - The gaps are sent with the list. Each receiver lists them itself, so one gateway's fault costs the others only those directories.
   - A gateway with `--manifests` takes no list from one without.
@@ -18,6 +18,4 @@
 - **Wrong guess:** that a failed scan's duration can set the next interval. It ends early, so a large source was then scanned about 15 times
   without a pause. A scan with failures now keeps the previous interval.
 - **Cost:** one check for each directory that lists nothing. `ListTitlesResponse` has two new fields.
-- **Left:** the titles of a disk that no gateway could read since the start of all are missing from searches
-  (`TestSearchShowsThatNoGatewayHasReadADisk`). The API has no way to mark a page as incomplete.
 - **Tests:** gaps_test.go in internal/gateway/titleindex.

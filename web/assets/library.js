@@ -87,13 +87,13 @@ async function loadEntries(query, cursor) {
  * @param {string} cursor
  * @param {TitleList} page
  */
-function showPage(query, cursor, { directories, titles, next_cursor: nextCursor }) {
+function showPage(query, cursor, { directories, titles, next_cursor: nextCursor, is_incomplete: isIncomplete }) {
   const parameters = new URLSearchParams(query);
   const directory = parameters.get("directory");
   const elements = directory?.split("/").filter(Boolean) ?? [];
   const ancestors = elements.length > 0 ? ["", ...elements.map((_, index) => elements.slice(0, index + 1).join("/"))] : [];
   getElement("breadcrumbs").replaceChildren(...ancestors.map(createDirectoryLink));
-  getElement("titles-error").replaceChildren();
+  getElement("titles-error").replaceChildren(...(isIncomplete ? ["A directory is unavailable, so titles can be missing."] : []));
   if (!cursor) entryList.replaceChildren();
   entryList.append(...directories.map(createDirectoryLink), ...titles.map((title) => createEntryLink(title, parameters.has("q"))));
   shownQuery = query;

@@ -11,6 +11,7 @@ export interface TitleList {
   titles: TitleSummary[];
   directories: string[];
   next_cursor: string;
+  is_incomplete?: boolean;
 }
 
 export interface Title extends TitleSummary {

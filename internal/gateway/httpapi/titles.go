@@ -69,7 +69,9 @@ func (s *server) listTitles(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	list := client.TitleList{Titles: []client.TitleSummary{}, Directories: []string{}, NextCursor: page.NextCursor}
+	list := client.TitleList{
+		Titles: []client.TitleSummary{}, Directories: []string{}, NextCursor: page.NextCursor, IsIncomplete: page.IsIncomplete,
+	}
 	for _, name := range page.Directories {
 		list.Directories = append(list.Directories, escapeDirectory(name))
 	}

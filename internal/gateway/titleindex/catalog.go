@@ -52,6 +52,7 @@ func (i *Index) relistDirectories(current *scan, roots directorySet, fallback na
 	if current.err = err; err != nil {
 		current.list, current.digest = nil, nameList(nil).computeDigest()
 	}
+	current.unread = listing.findUnread(current.list)
 	return duration
 }
 

@@ -2,8 +2,8 @@ package titleindex
 
 import (
 	"context"
-	"errors"
 	"io"
+	"io/fs"
 	"iter"
 	"maps"
 	"sync"
@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/gatewaypb"
-	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/source"
 )
@@ -95,16 +94,74 @@ func newCopyingIndex(t *testing.T, catalog Catalog, lister *Index) *Index {
 }
 
 func TestFirstScanOutlastsTheFailureOfADirectory(t *testing.T) {
-	for isRemote, failureTime := range map[bool]time.Duration{false: 5 * time.Second, true: time.Hour} {
+	for _, isRemote := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			catalog := newFaultyCatalog()
 			catalog.isRemote = isRemote
 			catalog.listingErrors.Store("lectures/", errUnavailable)
-			time.AfterFunc(failureTime, catalog.listingErrors.Clear)
+			time.AfterFunc(8*time.Second, catalog.listingErrors.Clear)
 			require.Equal(t, allNames, findAll(t, New(t.Context(), catalog, 1<<20), searchAll))
 			require.EqualValues(t, 1, catalog.rootListingCount.Load())
 		})
 	}
+}
+
+func TestFirstScanOutlastsAnOutageOfARemoteSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := newFaultyCatalog()
+		catalog.isRemote = true
+		catalog.listingErrors.Store("lectures/", errUnavailable)
+		time.AfterFunc(5*time.Second, func() { catalog.listingErrors.Store("", errUnavailable) })
+		time.AfterFunc(time.Hour, catalog.listingErrors.Clear)
+		require.Equal(t, allNames, findAll(t, New(t.Context(), catalog, 1<<20), searchAll))
+	})
+}
+
+func TestDirectoryThatKeepsFailingCostsOnlyItsOwnTitles(t *testing.T) {
+	for _, isRemote := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			catalog := newFaultyCatalog()
+			catalog.isRemote = isRemote
+			catalog.listingErrors.Store("lectures/", errUnavailable)
+			lister := New(t.Context(), catalog, 1<<20)
+			indexes := []*Index{lister, newCopyingIndex(t, catalog, lister)}
+			requirePage := func(query Query, expected Page) {
+				for _, index := range indexes {
+					ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+					query.Text, query.Limit = "talk", 10
+					page, err := index.FindPage(ctx, query)
+					cancel()
+					require.NoError(t, err)
+					page.Directories = nil
+					require.Equal(t, expected, page)
+				}
+			}
+			for range 20 {
+				requirePage(Query{}, Page{Titles: allNames[:1], IsIncomplete: true})
+				requirePage(Query{Directory: "films"}, Page{Titles: allNames[:1]})
+				_, err := indexes[1].FindPage(t.Context(), Query{Directory: "lectures/week", Text: "talk", Limit: 1})
+				require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
+				time.Sleep(time.Minute)
+			}
+			catalog.listingErrors.Clear()
+			time.Sleep(10 * time.Minute)
+			requirePage(Query{}, Page{Titles: allNames})
+		})
+	}
+}
+
+func TestEmptySearchSucceedsBesideADirectoryThatWasReadOrIsForbidden(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := newFaultyCatalog()
+		catalog.listingErrors.Store("films/", problem.Errorf(problem.SourceUnavailable, "%w", fs.ErrPermission))
+		index := New(t.Context(), catalog, 1<<20)
+		require.Equal(t, allNames[1:], findAll(t, index, searchAll))
+		catalog.listingErrors.Store("lectures/", errUnavailable)
+		time.Sleep(10 * time.Minute)
+		page, err := index.FindPage(t.Context(), Query{Text: "absent", Limit: 1})
+		require.NoError(t, err)
+		require.True(t, page.IsIncomplete)
+	})
 }
 
 func TestDirectoryThatReturnsIsListedWithoutAScanOfTheOthers(t *testing.T) {
@@ -179,14 +236,10 @@ func TestListerWithoutManifestsHidesNoTitleFromOtherGateways(t *testing.T) {
 }
 
 func TestSearchShowsThatNoGatewayHasReadADisk(t *testing.T) {
-	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		catalog := newFaultyCatalog()
 		catalog.listingErrors.Store("lectures/", errUnavailable)
-		page, err := New(t.Context(), catalog, 1<<20).FindPage(t.Context(), Query{Text: "lectures", Limit: 1})
-		if err == nil && len(page.Titles) == 0 {
-			symptom = errors.New("the search succeeds without the title of the unavailable directory")
-		}
+		_, err := New(t.Context(), catalog, 1<<20).FindPage(t.Context(), Query{Text: "lectures", Limit: 1})
+		require.Equal(t, problem.SourceUnavailable, problem.GetCode(err))
 	})
-	knownbug.Expect(t, symptom)
 }

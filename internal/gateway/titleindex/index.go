@@ -59,6 +59,8 @@ type Query struct {
 type Page struct {
 	Titles, Directories []string
 	NextCursor          string
+	// IsIncomplete marks a search that covers an unavailable directory, whose titles can be missing.
+	IsIncomplete bool
 }
 
 // Index is safe for concurrent use.
@@ -104,6 +106,7 @@ func New(ctx context.Context, catalog Catalog, maxBytes int64) *Index {
 }
 
 // FindPage fails with problem.Busy if ctx ends before a first scan does, and with problem.TitleNotFound for a malformed cursor.
+// A search fails with problem.SourceUnavailable if it finds nothing, and covers a directory that no scan has read.
 func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) {
 	after, err := base64.RawURLEncoding.DecodeString(query.Cursor)
 	if err != nil {
@@ -113,20 +116,20 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 		i.startRefresh()
 	}
 	terms, directory := parseTerms(query.Text), strings.TrimPrefix(strings.Trim(query.Directory, "/")+"/", "/")
-	var list nameList
+	loaded := &scan{}
 	switch {
 	case len(terms) > 0:
-		list, err = i.allTitles.loadList(ctx)
+		loaded, err = i.allTitles.loadList(ctx)
 	case query.ListingID == "":
-		list, err = i.getDirectory(directory).loadList(ctx)
+		loaded, err = i.getDirectory(directory).loadList(ctx)
 	default:
 		startTime, _ := i.listingStartTimes.SetIfAbsent(strings.Clone(query.ListingID), time.Now())
-		if list, err = i.loadCompleteList(ctx, directory, startTime); errors.Is(err, source.ErrEmptyDirectory) {
+		if loaded.list, err = i.loadCompleteList(ctx, directory, startTime); errors.Is(err, source.ErrEmptyDirectory) {
 			err = nil
 		}
 	}
 	var names []string
-	for name := range list.iterateMatches(append(terms, term{text: []byte(foldText(directory))}), string(after)) {
+	for name := range loaded.list.iterateMatches(append(terms, term{text: []byte(foldText(directory))}), string(after)) {
 		if !strings.HasPrefix(name, directory) {
 			continue
 		} else if len(names) == query.Limit {
@@ -135,6 +138,10 @@ func (i *Index) FindPage(ctx context.Context, query Query) (page Page, _ error) 
 		}
 		names = append(names, strings.Clone(name))
 	}
+	if unread, exists := loaded.unread.findOverlap(directory); exists && err == nil && len(names) == 0 && query.Cursor == "" {
+		return page, problem.Errorf(problem.SourceUnavailable, "no title matches, but the directory %q could not be searched", unread)
+	}
+	_, page.IsIncomplete = loaded.unavailable.findOverlap(directory)
 	page.Directories = i.selectDirectories(ctx, names, query.ListingID != "")
 	page.Titles = slices.DeleteFunc(names, isDirectory)
 	return page, err

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,6 +43,19 @@ func (l nameList) containsName(name string) bool {
 	sortKey := buildSortKey(name)
 	index := sort.Search(len(l), func(index int) bool { return l[index].lastSortKey >= sortKey })
 	return index < len(l) && slices.Contains(l[index].decodeNames(), name)
+}
+
+func (l nameList) containsNameBelow(directory string) bool {
+	keyPrefix := buildTitleKeyPrefix(directory)
+	rest := l[sort.Search(len(l), func(index int) bool { return l[index].lastSortKey >= keyPrefix }):]
+	for name := range rest.iterateNames {
+		if strings.HasPrefix(name, directory) {
+			return true
+		} else if sortKey := buildSortKey(name); sortKey > keyPrefix && !strings.HasPrefix(sortKey, keyPrefix) {
+			break
+		}
+	}
+	return false
 }
 
 func (l nameList) computeDigest() uint64 {

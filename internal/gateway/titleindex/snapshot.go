@@ -41,17 +41,20 @@ type scan struct {
 	// Only a scan of the catalog has gaps. Its unavailable directories are listed again after retryAt.
 	gaps
 	retryAt time.Time
+	// unread holds the unavailable directories for which no earlier list stands in.
+	unread directorySet
 }
 
-// loadList fails with problem.Busy if ctx ends before the first scan. That scan continues.
-func (s *snapshot) loadList(ctx context.Context) (nameList, error) {
+// loadList returns the latest scan, whose list is nil if there is an error.
+// It fails with problem.Busy if ctx ends before the first scan. That scan continues.
+func (s *snapshot) loadList(ctx context.Context) (*scan, error) {
 	finished, err := s.loadScan(ctx)
 	if err != nil {
-		return nil, err
+		return &scan{}, err
 	} else if finished.list != nil {
-		return finished.list, nil
+		return finished, nil
 	}
-	return nil, finished.err
+	return finished, finished.err
 }
 
 // loadScan returns the latest scan, which may have failed. Its own error is that of loadList.

@@ -53,5 +53,10 @@ func buildSortKey(name string) string {
 	return string(append(append(key, 0), name...))
 }
 
+// buildTitleKeyPrefix returns the start of the sort key of each title below directory.
+func buildTitleKeyPrefix(directory string) string {
+	return "T" + strings.TrimSuffix(buildSortKey(directory), "\x00"+directory)[1:]
+}
+
 // extractName reverses buildSortKey.
 func extractName(sortKey string) string { return sortKey[strings.LastIndexByte(sortKey, 0)+1:] }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,9 +18,9 @@ import (
 )
 
 const (
-	// A first scan lists its failed directories again every retryInterval. A disk can stay hung, so it gets diskRetryTimeout.
-	retryInterval    = time.Second
-	diskRetryTimeout = 10 * time.Second
+	// A first scan lists its failed directories again every retryInterval, until none has returned for retryTimeout.
+	retryInterval = time.Second
+	retryTimeout  = 10 * time.Second
 )
 
 // directorySet holds paths that end with "/", and the empty one for the root.
@@ -32,6 +34,16 @@ func (s directorySet) coversName(name string) bool {
 		}
 	}
 	return s[""]
+}
+
+// findOverlap returns a directory that is above, at or below directory.
+func (s directorySet) findOverlap(directory string) (_ string, exists bool) {
+	for candidate := range s {
+		if strings.HasPrefix(candidate, directory) || strings.HasPrefix(directory, candidate) {
+			return candidate, true
+		}
+	}
+	return "", false
 }
 
 // gaps names the directories that can have titles that a scan has not found.
@@ -102,26 +114,55 @@ func (w *walk) recordListing(directory string, err, checkErr error) error {
 }
 
 // retryFailures lists the failed directories until none is left that can be expected to answer.
-// A remote source has no disks that fail on their own, so only a refused permission lasts there.
+// While the root of a remote source fails too, the fault is not theirs, and retryTimeout does not apply.
 func (w *walk) retryFailures(ctx context.Context) error {
 	remote, isRemote := w.catalog.(source.RemoteCatalog)
 	isRemote = isRemote && remote.IsRemote()
-	for startedAt := time.Now(); isRemote || time.Since(startedAt) < diskRetryTimeout; {
-		roots := directorySet{}
-		for directory, err := range w.failures {
-			if !errors.Is(err, fs.ErrPermission) {
-				roots[directory] = true
-			}
-		}
+	for deadline := time.Now().Add(retryTimeout); ; {
+		roots := w.listRetryableFailures()
 		if len(roots) == 0 {
 			return nil
 		} else if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return err
-		} else if err := w.listTrees(ctx, roots); err != nil {
+		}
+		isLastAttempt := !time.Now().Before(deadline) && (!isRemote || w.isRootReadable(ctx))
+		if err := w.listTrees(ctx, roots); err != nil {
 			return err
 		}
+		if slices.ContainsFunc(slices.Collect(maps.Keys(roots)), func(root string) bool { return w.failures[root] == nil }) {
+			deadline = time.Now().Add(retryTimeout)
+		} else if isLastAttempt {
+			return nil
+		}
 	}
-	return nil
+}
+
+func (w *walk) listRetryableFailures() directorySet {
+	directories := directorySet{}
+	for directory, err := range w.failures {
+		if !errors.Is(err, fs.ErrPermission) {
+			directories[directory] = true
+		}
+	}
+	return directories
+}
+
+func (w *walk) isRootReadable(ctx context.Context) bool {
+	for _, err := range w.catalog.ListDirectory(ctx, "") {
+		return err == nil
+	}
+	return true
+}
+
+// findUnread returns the unavailable directories of which list has no name. It omits those whose permission is refused.
+func (w *walk) findUnread(list nameList) directorySet {
+	unread := directorySet{}
+	for directory := range w.unavailable {
+		if !errors.Is(w.failures[directory], fs.ErrPermission) && !list.containsNameBelow(directory) {
+			unread[directory] = true
+		}
+	}
+	return unread
 }
 
 // joinGaps returns all directories in g.
