@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,7 +71,10 @@ func newUpCommand(roles []*cobra.Command) *cobra.Command {
 	for _, role := range roles {
 		options.roleFlags[role.Name()] = adoptRoleFlags(flags, role)
 	}
-	cli.MarkFallback(flags, "token-keys", launcher.RoleGateway)
+	cli.MarkSupervised(command, slices.Collect(maps.Keys(options.roleFlags))...)
+	for _, name := range accessFlags {
+		cli.MarkFallback(flags, name, launcher.RoleGateway)
+	}
 	return command
 }
 

@@ -18,6 +18,9 @@ var perNodeFlags = []string{
 	"name", "listen", "metrics-listen", "peer-listen", "data-dir", "id", "peers", "stores", "schedulers", "slots", "source",
 }
 
+// accessFlags are the flags that restrict access to titles. up takes them from the gateway's section of the config file.
+var accessFlags = []string{"token-keys", "token-jwks", "token-issuer", "token-audience", "revoked-tokens", "encrypt-delivery"}
+
 // adoptRoleFlags adds the other flags of role to flags, and returns them. Roles share a flag of the same name.
 func adoptRoleFlags(flags *pflag.FlagSet, role *cobra.Command) (adopted []*pflag.Flag) {
 	role.Flags().VisitAll(func(flag *pflag.Flag) {

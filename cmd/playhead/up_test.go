@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/cli"
 	"github.com/dimora/playhead/internal/launcher"
 	"github.com/dimora/playhead/internal/profile"
 )
@@ -97,4 +98,32 @@ func TestWorkersOfOneMachineDivideItsCores(t *testing.T) {
 		require.NoError(t, errors.Join(err, options.divideThreads(flags)))
 		require.Equal(t, expectedCount, *threadCount, arguments)
 	}
+}
+
+func TestUpAppliesTheAccessSettingsOfTheGatewaySectionAndWarnsOfOthers(t *testing.T) {
+	expectedValues := map[string]string{
+		"token-keys": "token.keys", "token-jwks": "https://login.example/keys", "token-issuer": "login", "token-audience": "archive",
+		"revoked-tokens": "revoked.txt", "encrypt-delivery": "true",
+	}
+	text := "store:\n  cold-tier: cold\ngateway:\n  public-directories: open\n  log-level: warn\n"
+	for name, value := range expectedValues {
+		text += "  " + name + ": " + value + "\n"
+	}
+	path := filepath.Join(t.TempDir(), "playhead.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	root, roles := &cobra.Command{Use: "playhead"}, []*cobra.Command{newGatewayCommand(), newWorkerCommand(), newStoreCommand()}
+	up := newUpCommand(roles)
+	up.RunE = func(*cobra.Command, []string) error { return nil }
+	root.AddCommand(append(roles, up)...)
+	cli.AddSettingSources(root)
+	var warnings strings.Builder
+	root.SetErr(&warnings)
+	root.SetArgs([]string{"up", "--config", path, "--log-level", "info"})
+	require.NoError(t, root.Execute())
+	for name, value := range expectedValues {
+		require.Equal(t, value, up.Flag(name).Value.String(), name)
+		require.NotEmpty(t, formatArguments(up.Flag(name), "/"), name)
+	}
+	require.False(t, up.Flag("cold-tier").Changed)
+	require.Contains(t, warnings.String(), "up ignores gateway.public-directories, store.cold-tier in the config file")
 }

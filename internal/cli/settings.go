@@ -21,6 +21,9 @@ const EnvironmentPrefix = "PLAYHEAD_"
 
 const alternativeAnnotation, countAnnotation, fallbackAnnotation = "alternative", "count", "fallback"
 
+// supervisedAnnotation is the key of MarkSupervised in a command's annotations.
+const supervisedAnnotation = "supervised"
+
 // AddSettingSources lets every flag below root also come from the environment or
 // from a YAML file named by --config. The command line takes precedence, then
 // the environment, then the file's section for the command, then its top level.
@@ -56,9 +59,15 @@ func MarkCount(flags *pflag.FlagSet, name string) {
 	_ = flags.SetAnnotation(name, countAnnotation, nil) // It fails only for an unknown flag.
 }
 
-// MarkFallback gives the flag name, if nothing else sets it, its value in the file's section of the command commandName.
+// MarkFallback gives the flag name, if nothing else sets it, its value in the file's section of the command commandName,
+// which MarkSupervised must name.
 func MarkFallback(flags *pflag.FlagSet, name, commandName string) {
 	_ = flags.SetAnnotation(name, fallbackAnnotation, []string{commandName}) // It fails only for an unknown flag.
+}
+
+// MarkSupervised makes command, which starts the commands commandNames, warn of the settings in their sections that it ignores.
+func MarkSupervised(command *cobra.Command, commandNames ...string) {
+	command.Annotations = map[string]string{supervisedAnnotation: strings.Join(commandNames, " ")}
 }
 
 // isForOtherCommands reports whether flag is one of MarkCount, and value holds HOST:PORT addresses.
@@ -134,23 +143,32 @@ func applyConfigFile(command *cobra.Command, path string) error {
 	if err := applySection(command, command.Root(), maps.Clone(section)); err != nil {
 		return err
 	}
-	return applyFallbacks(command.Flags(), section)
+	return applyFallbacks(command, section)
 }
 
 // applyFallbacks sets the flags of MarkFallback from document, which applySection has validated.
-func applyFallbacks(flags *pflag.FlagSet, document map[string]yaml.Node) error {
-	for commandName, node := range document {
+func applyFallbacks(command *cobra.Command, document map[string]yaml.Node) error {
+	flags := command.Flags()
+	var ignoredKeys []string
+	for _, commandName := range strings.Fields(command.Annotations[supervisedAnnotation]) {
 		var section map[string]yaml.Node
+		node := document[commandName]
 		_ = node.Decode(&section) // The value of a flag leaves it empty.
 		for key, value := range section {
-			flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
-			if flag == nil || flag.Changed || !slices.Contains(flag.Annotations[fallbackAnnotation], commandName) {
-				continue
-			}
-			if err := setFlag(flags, flag, &value); err != nil {
-				return fmt.Errorf("line %d: key %q: %w", value.Line, key, err)
+			switch flag := flags.Lookup(strings.ReplaceAll(key, "_", "-")); {
+			case flag == nil || flag.Changed:
+			case !slices.Contains(flag.Annotations[fallbackAnnotation], commandName):
+				ignoredKeys = append(ignoredKeys, commandName+"."+key)
+			default:
+				if err := setFlag(flags, flag, &value); err != nil {
+					return fmt.Errorf("line %d: key %q: %w", value.Line, key, err)
+				}
 			}
 		}
+	}
+	if slices.Sort(ignoredKeys); len(ignoredKeys) > 0 {
+		command.PrintErrf("Warning: %[1]s ignores %[2]s in the config file: set them in the section %[1]q to apply them\n",
+			command.Name(), strings.Join(ignoredKeys, ", "))
 	}
 	return nil
 }
