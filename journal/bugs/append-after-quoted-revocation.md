@@ -5,5 +5,6 @@
 - **Cause:** a joined line was split only if neither part had a space or a comment.
 - **Fix:** each part can have a quoted value and a comment.
 - **Cost:** a comment that ends like `# pubsub bob` also revokes `bob`.
-- **Limit:** an entry that is appended to an unterminated line with only a comment remains part of that comment.
-- **Test:** `TestJoinedRevocationsCanHaveQuotesAndComments`.
+- **Comment lines** are split in the same way, where `sub` or `jti` directly follows other text.
+- **Limit:** an append to `#` or `# ` gives the same bytes as an entry that was commented out, so no fix is possible. After any comment that ends with a space, it reads as prose.
+- **Tests:** `TestJoinedRevocationsCanHaveQuotesAndComments`, `TestRevocationThatIsAppendedToAnUnterminatedCommentApplies`.

@@ -57,6 +57,15 @@ func (f File) IterateLines(yield func(int, string) bool) {
 	}
 }
 
+// IterateComments yields each line that is a "#" comment.
+func (f File) IterateComments(yield func(string) bool) {
+	for _, line := range f.lines {
+		if line = strings.TrimSpace(line); strings.HasPrefix(line, "#") && !yield(line) {
+			return
+		}
+	}
+}
+
 // Parse returns the result of parseLine for each line of the file that is not
 // blank or a "#" comment, and fails if there is none. The errors of parseLine
 // must not quote the line.

@@ -37,10 +37,15 @@ const quotedValue = `[` + quotes + `].*?[` + quotes + `]`
 var revocationPattern = regexp.MustCompile(
 	`^(?i)(sub|jti)(?:\s*[:=]\s*|\s+)(([` + quotes + `]?)(.+?)[` + quotes + `]?\s*[,;]?(?:\s+#.*)?)$`)
 
+// appendedEntry captures an entry at the end of a line.
+const appendedEntry = `((?:sub|jti)[:=]?\s+(?:` + quotedValue + `|\S+)(?:\s+#.*)?)$`
+
 // joinedLinesPattern captures the two parts of "sub adasub bob", which an append to a file without a final newline gives.
 // Each can have a quoted value and a comment.
-var joinedLinesPattern = regexp.MustCompile(`^(?i)(\w+[\s:=]+(?:` + quotedValue + `|[^\s` + quotes + `])(?:.*?\S)??)` +
-	`((?:sub|jti)[:=]?\s+(?:` + quotedValue + `|\S+)(?:\s+#.*)?)$`)
+var joinedLinesPattern = regexp.MustCompile(`^(?i)(\w+[\s:=]+(?:` + quotedValue + `|[^\s` + quotes + `])(?:.*?\S)??)` + appendedEntry)
+
+// joinedCommentPattern captures the entry of "# former staffsub bob". It matches neither "# sub bob" nor "#sub bob".
+var joinedCommentPattern = regexp.MustCompile(`^(?i)#.*?[^\s#]` + appendedEntry)
 
 var valueSeparatorPattern = regexp.MustCompile(`[,;]?\s+`)
 
@@ -69,15 +74,23 @@ type revocationList struct {
 func (l *revocationList) readEntries() (map[revocation]bool, error) {
 	file, err := keyfile.Read(l.path)
 	entries := map[revocation]bool{}
-	for number, line := range file.IterateLines {
-		readings, lineErr := parseRevocation(line)
+	addEntries := func(line string) error {
+		readings, err := parseRevocation(line)
 		for _, reading := range readings {
 			// macOS stores accents decomposed, and keyboards compose them.
 			for _, form := range []string{reading.value, norm.NFC.String(reading.value), norm.NFD.String(reading.value)} {
 				entries[revocation{reading.claim, form}] = form != ""
 			}
 		}
-		if err == nil && lineErr != nil {
+		return err
+	}
+	for comment := range file.IterateComments {
+		if joined := joinedCommentPattern.FindStringSubmatch(comment); joined != nil {
+			_ = addEntries(joined[1]) // A comment is never an invalid line.
+		}
+	}
+	for number, line := range file.IterateLines {
+		if lineErr := addEntries(line); err == nil && lineErr != nil {
 			err = fmt.Errorf("%s, line %d: %w", l.path, number, lineErr)
 		}
 	}

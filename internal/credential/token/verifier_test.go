@@ -353,6 +353,21 @@ func TestJoinedRevocationsCanHaveQuotesAndComments(t *testing.T) {
 	}
 }
 
+func TestRevocationThatIsAppendedToAnUnterminatedCommentApplies(t *testing.T) {
+	list := revocationList{path: filepath.Join(t.TempDir(), "revoked")}
+	lines := []string{
+		"# Former staffsub bob", `# 2027-01-10:sub "Grace H" # left`, "# sub adajti 7f3c",
+		"# sub kim", "#sub tom", "##sub eve", "# Write lines such as sub joe", "# The pubsub service has no tokens",
+	}
+	require.NoError(t, os.WriteFile(list.path, []byte(strings.Join(lines, "\n")), 0o600))
+	entries, err := list.readEntries()
+	require.NoError(t, err)
+	require.Subset(t, entries, map[revocation]bool{{"sub", "bob"}: true, {"sub", "Grace H"}: true, {"jti", "7f3c"}: true})
+	for _, subject := range []string{"ada", "kim", "tom", "eve", "joe", "service"} {
+		require.NotContains(t, entries, revocation{"sub", subject})
+	}
+}
+
 func TestHungRevocationFileIsAFaultUntilItIsReplaced(t *testing.T) {
 	t.Parallel()
 	config := Config{KeysPath: writeKeyFile(t), RevocationsPath: filepath.Join(t.TempDir(), "revoked.txt")}
