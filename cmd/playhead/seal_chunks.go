@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/dimora/playhead/internal/problem"
+	"github.com/dimora/playhead/internal/source/archive"
 	"github.com/dimora/playhead/internal/source/objectstore"
 	"github.com/dimora/playhead/internal/source/sealed"
 )
@@ -23,6 +24,11 @@ func (o *sealOptions) writeChunkedTitle(
 	writtenNames, err := sealed.ListWrittenChunks(ctx, writer.Store, replaced.Name)
 	if err != nil {
 		return nil, err
+	}
+	if replaced.Revision == "" {
+		if err := checkNoTitleHidden(ctx, writer.Store, replaced.Name, append([]string{inputName}, writtenNames...)); err != nil {
+			return nil, fmt.Errorf("OUTPUT: %w", err)
+		}
 	}
 	listedNames, err := o.listReplacedChunks(ctx, writer.Store, replaced)
 	if err != nil {
@@ -47,6 +53,26 @@ func (o *sealOptions) writeChunkedTitle(
 		return nil, fmt.Errorf("the title is sealed, but its old chunks were not all deleted: %w", err)
 	}
 	return keptNames, nil
+}
+
+// checkNoTitleHidden fails if the chunk directory of a new manifest, which nodes do not list, has a title other than ownNames.
+func checkNoTitleHidden(ctx context.Context, store objectstore.Store, manifestName string, ownNames []string) error {
+	for directories := []string{strings.TrimSuffix(manifestName, sealed.ManifestExtension)}; len(directories) > 0; {
+		directory := directories[0]
+		directories = directories[1:]
+		for entry, err := range store.ListDirectory(ctx, directory, objectstore.Entry{}) {
+			switch name := path.Join(directory, entry.Name); {
+			case problem.GetCode(err) == problem.TitleNotFound:
+			case err != nil:
+				return err
+			case entry.IsDirectory():
+				directories = append(directories, name)
+			case archive.IsListedFile(name, entry.Size) && !slices.Contains(ownNames, name):
+				return fmt.Errorf("%s would hide the title %q from lists, searches and jobs: choose another name", manifestName, name)
+			}
+		}
+	}
+	return nil
 }
 
 // listReplacedChunks returns the sorted chunk names of the manifest replaced, or none if --identity does not open it.

@@ -42,3 +42,6 @@ func isMediaExtension(extension string) bool {
 
 // IsListedName reports whether a file of that name is listed as a title if it is large enough.
 func IsListedName(name string) bool { return isListedTitle(name, minUntypedMediaBytes) }
+
+// IsListedFile reports whether a file of that name and size is listed as a title.
+func IsListedFile(name string, size int64) bool { return isListedTitle(name, size) }
