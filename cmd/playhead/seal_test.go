@@ -11,10 +11,11 @@ import (
 )
 
 func TestSealRefusesAManifestThatHidesOtherTitles(t *testing.T) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	t.Chdir(t.TempDir())
-	for _, name := range []string{"film.mp4", "talks/a.mkv", "courses/week/b.mp4.age", "notes/README", "notes/000.age", "own/film.mp4"} {
+	names := []string{"film.mp4", "talks/a.mkv", "courses/week/b.mp4.age", "notes/README", "notes/000.age", "own/film.mp4"}
+	for _, name := range names {
 		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, []byte("media"), 0o600)))
 	}
 	sealTitle := func(input, output string) error {

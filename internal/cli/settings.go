@@ -150,7 +150,7 @@ func applyConfigFile(command *cobra.Command, path string) error {
 func applyFallbacks(command *cobra.Command, document map[string]yaml.Node) error {
 	flags := command.Flags()
 	var ignoredKeys []string
-	for _, commandName := range strings.Fields(command.Annotations[supervisedAnnotation]) {
+	for commandName := range strings.FieldsSeq(command.Annotations[supervisedAnnotation]) {
 		var section map[string]yaml.Node
 		node := document[commandName]
 		_ = node.Decode(&section) // The value of a flag leaves it empty.

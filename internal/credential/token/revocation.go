@@ -42,7 +42,8 @@ const appendedEntry = `((?:sub|jti)[:=]?\s+(?:` + quotedValue + `|\S+)(?:\s+#.*)
 
 // joinedLinesPattern captures the two parts of "sub adasub bob", which an append to a file without a final newline gives.
 // Each can have a quoted value and a comment.
-var joinedLinesPattern = regexp.MustCompile(`^(?i)(\w+[\s:=]+(?:` + quotedValue + `|[^\s` + quotes + `])(?:.*?\S)??)` + appendedEntry)
+var joinedLinesPattern = regexp.MustCompile(
+	`^(?i)(\w+[\s:=]+(?:` + quotedValue + `|[^\s` + quotes + `])(?:.*?\S)??)` + appendedEntry)
 
 // joinedCommentPattern captures the entry of "# former staffsub bob". It matches neither "# sub bob" nor "#sub bob".
 var joinedCommentPattern = regexp.MustCompile(`^(?i)#.*?[^\s#]` + appendedEntry)
