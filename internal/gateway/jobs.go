@@ -39,7 +39,7 @@ func (s jobSource) ListDirectory(ctx context.Context, directory, after string) (
 // addJobs sets api.Preparer and api.Jobs, which the caller must run until ctx is done.
 func addJobs(ctx context.Context, api *httpapi.Config, store *storeclient.Client, profile string, failures *prepare.Failures) {
 	api.Preparer = prepare.New(ctx, prepare.Config{
-		Titles: api.Titles, View: api.View, StateDemand: api.Sessions.StateDemand, Failures: failures,
+		Titles: api.Titles, View: api.View, Store: store, StateDemand: api.Sessions.StateDemand, Failures: failures,
 		IsSourceReadable: api.Monitor.IsSourceReadable, Profile: profile, ReportRepair: api.Schedulers.ReportRepair,
 	})
 	api.Jobs = jobs.NewManager(jobs.Config{

@@ -10,7 +10,5 @@
   A periodic test on every worker costs requests while nothing is wrong.
 - **Cost:** one look-up every 2 s on a worker whose reads fail. It delays the retry of a viewer's claim by up to 0.1 s.
 - **Same mistake:** a lost manifest answers `busy`, which a job awaited without a limit. It now fails that title after a minute.
-- **Left:** `warm` counts a destroyed segment, or one under a lost key, as ready (`TestWarmJobFailsATitleWithADestroyedSegment`). The store's
-  events do not tell, so only a read of every segment would, which is what `playhead verify` does. No fix was tried.
 - **Tests:** `TestOnlyAFailureOfTheWholeSourceIsMarkedAsAnOutage`, `TestAJobLearnsOfAnOutageOnlyIfEveryAttemptHasMetOne`, `TestStatusFailsForAsLongAsEveryClaimOfAJobDoes`,
   `TestJobOutlastsAnOutageOfTheWorkersSourceButNotAnUnreadableTitle` and `TestJobFailsATitleWhoseManifestIsLost`.

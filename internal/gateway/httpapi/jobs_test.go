@@ -58,7 +58,7 @@ func (flatSource) ListDirectory(context.Context, string, string) (iter.Seq[strin
 
 func (h *harness) addJobs() {
 	h.Preparer = prepare.New(h.Context(), prepare.Config{
-		Titles: h.Titles, View: h.View, StateDemand: h.Sessions.StateDemand, Failures: &prepare.Failures{},
+		Titles: h.Titles, View: h.View, Store: h.store, StateDemand: h.Sessions.StateDemand, Failures: &prepare.Failures{},
 		IsSourceReadable: h.Monitor.IsSourceReadable, Profile: profile, ReportRepair: h.schedulers.ReportRepair,
 	})
 	h.Jobs = jobs.NewManager(jobs.Config{

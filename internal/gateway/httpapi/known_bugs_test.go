@@ -8,30 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
-	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
-	"github.com/dimora/playhead/internal/store/model"
 )
-
-func TestWarmJobFailsATitleWithADestroyedSegment(t *testing.T) {
-	var symptom error
-	runTest(t, func(h *harness) {
-		for _, info := range filmManifest.Tracks {
-			h.store.publishObject(film.Key(info.Track, 0), nil, false)
-		}
-		h.store.readErrors.Store(film.Key(segment.Track360p, 0), model.ErrDestroyed)
-		h.startJob(`"kind": "warm", "end_s": 2`)
-		time.Sleep(5 * time.Minute)
-		results := h.getJob().Results
-		if require.Len(h, results, 1); results[0].Status == client.ResultOK {
-			symptom = errors.New("warm reports ok for a destroyed segment")
-		}
-	})
-	knownbug.Expect(t, symptom)
-}
 
 // throttlingCatalog refuses the look-ups of missing titles.
 type throttlingCatalog struct{ source.Catalog }

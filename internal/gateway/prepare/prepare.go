@@ -38,6 +38,7 @@ var errVersionEnded = problem.Errorf(problem.VersionGone, "the title has a new v
 type Config struct {
 	Titles           *titles.Resolver
 	View             *storeview.View
+	Store            storeview.Store
 	StateDemand      func(demand.Demand) (withdraw func())
 	Failures         *Failures
 	IsSourceReadable func() bool
@@ -72,6 +73,8 @@ type task struct {
 	failedAt time.Time
 	// hasIndexed means that an attempt has demanded an index pass, so that the next one accepts its record.
 	hasIndexed bool
+	// readKeys holds the segment.Key of each stored segment that an attempt has read.
+	readKeys sync.Map
 }
 
 // ProcessTitle is jobs.Config.ProcessTitle. It waits for a busy cluster without a limit.

@@ -142,7 +142,7 @@ func selectTracks(renditions []string, manifest *segment.Manifest, isLenient boo
 	return slices.Compact(tracks), nil
 }
 
-// encodeSegments returns when the segments at indexes are ready in all tracks, or one of them has failed.
+// encodeSegments returns when the segments at indexes are ready and readable in all tracks, or one of them has failed.
 func (t *task) encodeSegments(
 	ctx context.Context, manifest titles.Manifest, tracks []segment.Track, indexes segment.Range,
 ) error {
@@ -170,6 +170,10 @@ func (t *task) encodeSegments(
 		defer t.StateDemand(stated)()
 	}
 	segmentCount, expectedCount := max(videoCount, min(len(tracks), 1))*indexes.Len(), len(tracks)*indexes.Len()
+	storedKeys, err := listReadyKeys(ctx, readiness, t.title.TitleVersion, manifest, tracks, indexes)
+	if err != nil {
+		return err
+	}
 	for previousCount := -1; ; {
 		readyCount, err := countReadySegments(ctx, readiness, tracks, indexes)
 		if err != nil {
@@ -179,7 +183,7 @@ func (t *task) encodeSegments(
 		}
 		t.onProgress(jobs.Progress{SegmentCount: segmentCount, ReadySegmentCount: segmentCount * readyCount / max(expectedCount, 1)})
 		if previousCount = readyCount; readyCount == expectedCount {
-			return nil
+			return t.checkReadable(ctx, storedKeys)
 		} else if wait.Sleep(ctx, readinessPollInterval) != nil {
 			return context.Cause(ctx)
 		}
