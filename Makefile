@@ -22,13 +22,14 @@ CONCURRENT_PACKAGES := ./client $(addprefix ./internal/,gateway/... worker/... s
 	store/transport/... store/metadata/consensus store/metadata/watch scheduler scheduler/schedulerclient rpc/... provenance hedge fairshare)
 # These take most of the CPU time, and have no limit in real time that a busy core could break.
 COMPUTING_PACKAGES := $(addprefix ./internal/,bench/policy/... bench/experiment encoder/ffmpeg media/... store/metadata/consensus/simulation)
-COMPUTE_CORES = $$(scripts/list-cores.sh 2 6)
-TEST_PACKAGES = $(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/$@.json -- -timeout 30m $(TEST_FLAGS)
+# The timeout ends a hung test binary. It must exceed the longest stage on 8 cores.
+TEST_TIMEOUT := 60m
+TEST_PACKAGES = $(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/$@.json -- -timeout $(TEST_TIMEOUT) $(TEST_FLAGS)
 
 # Debian installs nginx in /usr/sbin, which only root has in its PATH.
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/conda/bin
 
-.PHONY: build encoder install demo demo-build demo-programs precompile test test-computing test-store test-real-time race race-packages race-cluster lint dist
+.PHONY: build encoder install demo demo-build demo-programs precompile test test-computing test-store test-real-time test-e2e race race-build race-packages race-cluster lint dist
 
 build: $(HLS_MODULE) encoder
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -46,28 +47,37 @@ demo: demo-build $(DEMO_DIRECTORY)/archive
 # The end-to-end tests play video in real time, so they do not share the cores with the other tests.
 # gotestsum ends with every skipped or failed test and its cause.
 test: $(HLS_MODULE) $(GOTESTSUM) encoder
-	scripts/install-programs.sh xz unshare taskset ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
+	scripts/install-programs.sh xz unshare taskset chrt ffmpeg mkvmerge chromium firefox-esr nginx weed prometheus python3 ip nft age
 	go test -run NONE ./... >/dev/null
 	status=0; \
 	$(MAKE) --no-print-directory --keep-going --jobs 3 --output-sync test-computing test-store test-real-time || status=$$?; \
-	$(GOTESTSUM) --format testname --jsonfile $(RESULTS_DIRECTORY)/e2e.json -- -count=1 -timeout 30m $(TEST_FLAGS) ./e2e/... && exit $$status
+	$(MAKE) --no-print-directory test-e2e && exit $$status
 
-# The package tests run in three groups, each on its own cores. Packages that can measure real time run one at a time.
+# The packages that measure real time have half of the cores each: the store, and the others one at a time.
+# The computing packages get only the CPU time that those leave.
 test-computing:
-	taskset --cpu-list $(COMPUTE_CORES) $(TEST_PACKAGES) $(COMPUTING_PACKAGES)
+	chrt --idle 0 $(TEST_PACKAGES) $(COMPUTING_PACKAGES)
 
 test-store:
-	PLAYHEAD_COMPUTE_CORES=$(COMPUTE_CORES) taskset --cpu-list $$(scripts/list-cores.sh 0 1) $(TEST_PACKAGES) -parallel 32 ./internal/store
+	taskset --cpu-list $$(scripts/list-cores.sh 0) $(TEST_PACKAGES) -parallel 32 ./internal/store
 
 test-real-time:
-	taskset --cpu-list $$(scripts/list-cores.sh 1 2) $(TEST_PACKAGES) -p 1 \
+	taskset --cpu-list $$(scripts/list-cores.sh 1) $(TEST_PACKAGES) -p 1 \
 		$(filter-out $(shell go list ./e2e/... ./internal/store $(COMPUTING_PACKAGES)),$(shell go list ./...))
 
-race: race-packages race-cluster
+test-e2e:
+	$(GOTESTSUM) --format testname --jsonfile $(RESULTS_DIRECTORY)/e2e.json -- -count=1 -timeout $(TEST_TIMEOUT) $(TEST_FLAGS) ./e2e/...
+
+# These tests have timeouts in real time, so they share the cores neither with the compiler nor with each other.
+race: race-build
+	$(MAKE) --no-print-directory --keep-going --jobs 1 race-packages race-cluster
+
+race-build: $(HLS_MODULE)
+	go build -race ./...
 
 # The tests of package store measure throughput, which the race detector reduces. The cluster runs that code instead.
 race-packages: $(HLS_MODULE) $(GOTESTSUM)
-	$(GOTESTSUM) --format-hide-empty-pkg --jsonfile $(RESULTS_DIRECTORY)/race.json -- -race $(CONCURRENT_PACKAGES)
+	$(TEST_PACKAGES) -race -p $$(( ($$(nproc) + 3) / 4 )) $(CONCURRENT_PACKAGES)
 
 race-cluster: $(HLS_MODULE) $(GOTESTSUM)
 	$(GOTESTSUM) --jsonfile $(RESULTS_DIRECTORY)/race-e2e.json -- -race -count=1 -run TestClusterUnderLoadHasNoDataRace ./e2e

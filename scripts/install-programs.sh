@@ -13,7 +13,7 @@ for program in "$@"; do
     prometheus | ruff) conda_packages+=("$program") ;;
     ip) apt_packages+=(iproute2) ;;
     nft) apt_packages+=(nftables) ;;
-    unshare | taskset) apt_packages+=(util-linux) ;;
+    unshare | taskset | chrt) apt_packages+=(util-linux) ;;
     libav) pkg-config --exists libavfilter x264 2>/dev/null || apt_packages+=(pkg-config libavfilter-dev libx264-dev) ;;
     gcc) apt_packages+=(gcc libc6-dev) ;;
     aarch64-linux-gnu-gcc) apt_packages+=(gcc-aarch64-linux-gnu libc6-dev-arm64-cross) ;;

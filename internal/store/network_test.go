@@ -27,8 +27,6 @@ import (
 const (
 	subprocessVariable   = "PLAYHEAD_VIRTUAL_TIME_TEST"
 	virtualTimeCoreCount = 3
-	// computeCoresVariable can list the cores of the subprocesses, as for taskset.
-	computeCoresVariable = "PLAYHEAD_COMPUTE_CORES"
 	// deliveryInterval is the one-way delay. Arrival times are multiples of it, so that the virtual clock takes few steps.
 	deliveryInterval = 5 * time.Millisecond
 )
@@ -52,12 +50,8 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 	subprocessPermits <- struct{}{}
 	t.Cleanup(func() { <-subprocessPermits })
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	// Tests in real time get the cores first, or have their own.
-	arguments := []string{os.Args[0], "-test.v", "-test.timeout=15m", "-test.run=" + pattern}
-	if cores := os.Getenv(computeCoresVariable); cores != "" {
-		arguments = append([]string{"taskset", "--cpu-list", cores}, arguments...)
-	}
-	command := exec.CommandContext(t.Context(), "nice", arguments...)
+	// Tests in real time get the cores first.
+	command := exec.CommandContext(t.Context(), "nice", "-n", "19", os.Args[0], "-test.v", "-test.timeout=15m", "-test.run="+pattern)
 	command.Args = append(command.Args, fmt.Sprint("-scale-divisor=", *scaleDivisor))
 	command.Env = append(os.Environ(), subprocessVariable+"=1", "GOGC=300", fmt.Sprint("GOMAXPROCS=", virtualTimeCoreCount))
 	command.Env = append(command.Env, "TMPDIR="+chooseDataDirectory(t))

@@ -2,6 +2,7 @@
 /** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
 import { chromium } from "playwright-core";
@@ -10,6 +11,9 @@ const TIMEOUT_MS = Number(process.env.BROWSER_TIMEOUT_MS ?? 90_000);
 const POLL_INTERVAL_MS = 50;
 const DESKTOP_VIEWPORT = { width: 1280, height: 900 };
 const PHONE_VIEWPORT = { width: 375, height: 812 };
+
+/** The number of pages that can play in real time at once: one for every two cores. */
+export const REAL_TIME_PAGE_COUNT = Math.ceil(availableParallelism() / 2);
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),

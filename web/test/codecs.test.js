@@ -2,7 +2,7 @@
 /** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { createPage, waitForPosition, waitForVideo } from "./browser.js";
+import { REAL_TIME_PAGE_COUNT, createPage, waitForPosition, waitForVideo } from "./browser.js";
 import { openStockPlayer } from "./stock-players.js";
 
 const PLAYER_NAMES = /** @type {const} */ (["built-in", "hls.js", "Shaka", "video.js", "native HLS"]);
@@ -34,7 +34,7 @@ async function createThrottle(page) {
     session.send("Network.emulateNetworkConditions", { offline: false, latency: 0, downloadThroughput, uploadThroughput: -1 });
 }
 
-describe("originals of other codecs", { concurrency: true }, () => {
+describe("originals of other codecs", { concurrency: REAL_TIME_PAGE_COUNT }, () => {
   for (const player of PLAYER_NAMES) {
     test(`${player} plays a rendition of an original that it cannot decode`, async (testContext) => {
       const page = await createPage(testContext);

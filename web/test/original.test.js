@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { createPage, seekVideo, waitForPosition } from "./browser.js";
+import { REAL_TIME_PAGE_COUNT, createPage, seekVideo, waitForPosition } from "./browser.js";
 import { createFirefoxPage } from "./firefox.js";
 import { openStockPlayer } from "./stock-players.js";
 
@@ -162,7 +162,7 @@ test("measureFreeze detects a stall, a repeated picture and a skip", () => {
   assert.equal(measure([0, 1], [40, 61]), 60 * FRAME_SECONDS);
 });
 
-describe("originals", { concurrency: true }, () => {
+describe("originals", { concurrency: REAL_TIME_PAGE_COUNT }, () => {
   test("the built-in player leaves an original whose packets cannot be copied", async (testContext) => {
     const page = await createPage(testContext);
     await page.route(/original\/6\.m4s/, (route) => route.fulfill({ status: 422, json: { code: "unsupported_media" } }));
