@@ -37,6 +37,8 @@ type RemuxRequest struct {
 	StoredDigests [][]byte `protobuf:"bytes,8,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
 	// Damage in the source fails a pair instead of splitting it, because it may be in this worker's copy only.
 	FailsOnDamage bool `protobuf:"varint,9,opt,name=fails_on_damage,json=failsOnDamage,proto3" json:"fails_on_damage,omitempty"`
+	// The request is far ahead and beyond its client's playback rate, so it yields to urgent encodes and is no part of the worker's load.
+	IsSpare       bool `protobuf:"varint,10,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *RemuxRequest) GetStoredDigests() [][]byte {
 func (x *RemuxRequest) GetFailsOnDamage() bool {
 	if x != nil {
 		return x.FailsOnDamage
+	}
+	return false
+}
+
+func (x *RemuxRequest) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
 	}
 	return false
 }
@@ -366,7 +375,7 @@ var File_workerpb_remux_proto protoreflect.FileDescriptor
 
 const file_workerpb_remux_proto_rawDesc = "" +
 	"\n" +
-	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xaa\x02\n" +
+	"\x14workerpb/remux.proto\x12\x12playhead.worker.v1\x1a\x18schedulerpb/demand.proto\"\xc5\x02\n" +
 	"\fRemuxRequest\x125\n" +
 	"\x05title\x18\x01 \x01(\v2\x1f.playhead.scheduler.v1.TitleRefR\x05title\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
@@ -375,7 +384,9 @@ const file_workerpb_remux_proto_rawDesc = "" +
 	"mayDecline\x12;\n" +
 	"\fawaited_scan\x18\a \x01(\v2\x18.playhead.worker.v1.ScanR\vawaitedScan\x12%\n" +
 	"\x0estored_digests\x18\b \x03(\fR\rstoredDigests\x12&\n" +
-	"\x0ffails_on_damage\x18\t \x01(\bR\rfailsOnDamageJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
+	"\x0ffails_on_damage\x18\t \x01(\bR\rfailsOnDamage\x12\x19\n" +
+	"\bis_spare\x18\n" +
+	" \x01(\bR\aisSpareJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"5\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
 	"\buntil_ns\x18\x02 \x01(\x03R\auntilNs\"\xe0\x03\n" +

@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/stage"
+	"github.com/dimora/playhead/internal/wait"
 	"github.com/dimora/playhead/internal/worker/executor"
 )
 
@@ -24,6 +25,9 @@ const (
 	remuxesPerCore = 64
 	// minFaultInterval makes one failed read, which several remuxes share, count as one fault.
 	minFaultInterval = time.Second
+	// spareDelay precedes a remux with is_spare while urgent encodes need all cores. It makes gateways send fewer of
+	// those, and is short enough for a viewer who joins one.
+	spareDelay = 300 * time.Millisecond
 )
 
 // Remuxer builds the segments of copied tracks. It follows executor.Executor.
@@ -70,10 +74,13 @@ func (s *remuxServer) Remux(ctx context.Context, request *workerpb.RemuxRequest)
 	if request.GetAwaitedScan() != nil {
 		buildSegment = s.runRequest
 	} else {
-		s.load.requestCount.Add(1)
+		s.load.addRemux(request.GetIsSpare())
 	}
 	var trace stage.Trace
 	trace.EnterStage(stage.RemuxQueue)
+	if request.GetIsSpare() && s.isBusy() {
+		_ = wait.Sleep(ctx, spareDelay) // The response is dropped below if ctx has ended.
+	}
 	response, err := buildSegment(stage.WithTrace(ctx, &trace), request)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

@@ -45,3 +45,22 @@ func TestManyStalledTitlesLeaveRemuxesToOtherTitles(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestOnlyASpareRemuxYieldsToUrgentEncodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner := &worker{node: &node.Node{Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}}
+		var isBusy bool
+		server := newRemuxServer(owner, Config{Remuxer: stalledRemuxer{}, Slots: 1, IsBusy: func() bool { return isBusy }})
+		var delays []time.Duration
+		for _, isBusy = range []bool{false, true} {
+			for _, isSpare := range []bool{false, true} {
+				startTime := time.Now()
+				_, err := server.Remux(t.Context(), &workerpb.RemuxRequest{IsSpare: isSpare})
+				require.NoError(t, err)
+				delays = append(delays, time.Since(startTime))
+			}
+		}
+		require.Equal(t, []time.Duration{0, 0, 0, spareDelay}, delays)
+		require.EqualValues(t, 2, owner.load.spareCount.Load())
+	})
+}

@@ -25,6 +25,14 @@ type remuxLoad struct {
 	// requestCount counts the remuxes and scans, and passCount the index passes, of the current interval.
 	requestCount, passCount atomic.Int64
 	runningPassCount        atomic.Int64
+	// spareCount is the part of requestCount that only uses spare capacity.
+	spareCount atomic.Int64
+}
+
+func (l *remuxLoad) addRemux(isSpare bool) {
+	if l.requestCount.Add(1); isSpare {
+		l.spareCount.Add(1)
+	}
 }
 
 // addClaim returns the function that ends the claim.
@@ -42,6 +50,7 @@ func (l *remuxLoad) addClaim(track segment.Track) (endClaim func()) {
 // measureRemuxShare keeps claim.Report.RemuxShare current for the worker's lifetime.
 // Encoders are child processes, so while remuxes or scans arrive, the worker's own CPU time is taken to be theirs.
 // An index pass takes the rest of its core, so during one their time is that which they had before.
+// Remuxes with is_spare do not count, or one download would make newcomers and probes wait.
 func (w *worker) measureRemuxShare(config Config) {
 	share, requestCost := average.Moving{SampleCount: remuxLoadSpan}, average.Moving{Mean: float64(initialRequestCost)}
 	for previous := readCPUTime(); wait.Sleep(w.lifetime, remuxLoadInterval) == nil; {
@@ -52,7 +61,8 @@ func (w *worker) measureRemuxShare(config Config) {
 		} else {
 			requestCost.AddSample(usedTime/requestCount, remuxLoadSpan)
 		}
-		usedCores := usedTime / float64(remuxLoadInterval)
+		loadShare := max(1-float64(w.load.spareCount.Swap(0))/max(requestCount, 1), 0)
+		usedCores := loadShare * usedTime / float64(remuxLoadInterval)
 		previous = current
 		spareCores := float64(max(config.Cores-config.Slots, 0))
 		share.AddSample(min(max(usedCores-spareCores, 0)/float64(config.Slots), maxRemuxShare), remuxLoadSpan)

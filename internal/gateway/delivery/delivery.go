@@ -54,64 +54,100 @@ type Config struct {
 type Originals struct {
 	config          Config
 	prefetchPermits *semaphore.Weighted
+	tiers           *tierQueue
 }
 
 // NewOriginals returns an Originals that has no prefetch in progress.
 func NewOriginals(config Config) *Originals {
-	return &Originals{config: config, prefetchPermits: semaphore.NewWeighted(maxPrefetchCount)}
+	return &Originals{config: config, prefetchPermits: semaphore.NewWeighted(maxPrefetchCount), tiers: newTierQueue()}
 }
 
-// FetchSegment returns the segment at key of title, whose ID is titleID, for a viewer who needs it after lead.
-// If that needs an encode, it prefetches the next ones.
+// FetchSegment returns the segment at key of title, whose ID is titleID. While the lead of getNeed exceeds
+// viewer.MaxUrgentLead, the segment gets only spare capacity. If it needs an encode, the next ones are prefetched.
 func (o *Originals) FetchSegment(
-	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, manifest *segment.Manifest, lead time.Duration,
+	ctx context.Context, title *storeview.Title, titleID string, key segment.Key, manifest *segment.Manifest,
+	getNeed func() viewer.Need,
 ) (*storeview.Object, error) {
-	return o.fetchOrReplace(ctx, title, titleID, storeview.CopyRequest{Key: key}, manifest, lead)
+	return o.fetchOrReplace(ctx, title, titleID, storeview.CopyRequest{Key: key}, manifest, getNeed)
 }
 
-// newRemux returns the function that builds the segment at key, which starts at position, or its pair, within lead.
-func (o *Originals) newRemux(titleID string, key segment.Key, position, lead time.Duration) storeview.RemuxFunc {
-	deadline := time.Now().Add(min(lead/4, maxRemuxSlack))
-	return func(ctx context.Context, track segment.Track, storedDigests [][]byte) (_ []storeclient.Object, _ bool, err error) {
-		shouldPublish := len(storedDigests) == 0
-		defer func(startedAt time.Time) {
-			if wait := time.Since(startedAt); shouldPublish && (err == nil || wait > demand.MustDeadline) {
-				o.config.Monitor.RemuxWaits.AddWait(wait)
-			}
-		}(time.Now())
-		stage.GetTrace(ctx).EnterStage(stage.RemuxDispatch)
-		requireVersion := o.config.Titles.RequireRebuildableVersion
-		if shouldPublish {
-			requireVersion = o.config.Titles.RequireCurrentVersion
-		}
-		title, err := requireVersion(ctx, titleID, key.Title.Version)
-		if err != nil {
-			return nil, false, err
-		}
-		ingress := &o.config.Meter.Ingress
-		permit, err := ingress.AcquirePermit(ctx, deadline)
-		if err != nil {
-			return nil, false, err
-		}
-		ctx = workerclient.WithOverdueHook(ctx, capacity.TargetTransferTime, func() { ingress.MarkOverdue(permit) })
-		endCall, calledAt := o.config.Meter.StartCall(key.Title), time.Now()
-		result, err := o.config.Workers.Remux(ctx, &workerpb.RemuxRequest{
-			Title: schedulerpb.EncodeTitleRef(title), Track: uint32(track), Index: key.Index, StoredDigests: storedDigests,
-		}, position)
-		ingress.ReleasePermit(permit, result.TransferTime)
-		switch code := problem.GetCode(err); {
-		case err == nil:
-			endCall(capacity.Answered)
-		case ctx.Err() == nil && (code == problem.Busy || code == problem.SourceUnavailable):
-			endCall(capacity.Refused)
-		default:
-			endCall(capacity.Abandoned)
-		}
-		if result.CommitTime > 0 {
-			o.config.Meter.AddCommit(result.CommitTime, time.Since(calledAt))
-		}
+// fixNeed returns the argument getNeed for a segment that a playing viewer needs after lead.
+func fixNeed(lead time.Duration) func() viewer.Need {
+	return func() viewer.Need { return viewer.Need{Lead: lead, IsPaced: true} }
+}
+
+// fetchInTier is storeview.Title.FetchCopied for a segment that starts at position. A request waits for
+// its tier before it joins the shared fetch, so that no urgent request waits behind a far-ahead one.
+func (o *Originals) fetchInTier(
+	ctx context.Context, readiness *storeview.Title, titleID string, request storeview.CopyRequest, position time.Duration,
+	getNeed func() viewer.Need,
+) (*storeview.Object, error) {
+	var fetch *tieredFetch
+	request.WaitForStart = func() (err error) {
+		fetch, err = o.tiers.waitForStart(ctx, request.Key.Title.Key(request.StoredTrack, request.Key.Index), getNeed)
+		return err
+	}
+	request.Remux = func(ctx context.Context, track segment.Track, storedDigests [][]byte) ([]storeclient.Object, bool, error) {
+		fetch.isRemux.Store(true)
+		result, err := o.runRemux(ctx, titleID, request.Key.Title.Key(track, request.Key.Index), storedDigests, position, fetch)
 		return result.Segments, result.IsCommitted, err
 	}
+	object, err := readiness.FetchCopied(ctx, request)
+	if fetch != nil && err == nil {
+		o.tiers.endFetch(fetch, object.Size)
+	} else if fetch != nil {
+		o.tiers.endFetch(fetch, 0)
+	}
+	return object, err
+}
+
+// runRemux builds the object at key, which starts at position. A spare fetch counts neither for admission nor for health.
+func (o *Originals) runRemux(
+	ctx context.Context, titleID string, key segment.Key, storedDigests [][]byte, position time.Duration, fetch *tieredFetch,
+) (result workerclient.Result, err error) {
+	shouldPublish := len(storedDigests) == 0
+	defer func(startedAt time.Time) {
+		if wait := time.Since(startedAt); shouldPublish && fetch.isLoad && (err == nil || wait > demand.MustDeadline) {
+			o.config.Monitor.RemuxWaits.AddWait(wait)
+		}
+	}(time.Now())
+	stage.GetTrace(ctx).EnterStage(stage.RemuxDispatch)
+	requireVersion := o.config.Titles.RequireRebuildableVersion
+	if shouldPublish {
+		requireVersion = o.config.Titles.RequireCurrentVersion
+	}
+	title, err := requireVersion(ctx, titleID, key.Title.Version)
+	if err != nil {
+		return result, err
+	}
+	request := &workerpb.RemuxRequest{
+		Title: schedulerpb.EncodeTitleRef(title), Track: uint32(key.Track), Index: key.Index, StoredDigests: storedDigests,
+		IsSpare: !fetch.isLoad,
+	}
+	if request.GetIsSpare() {
+		return o.config.Workers.Remux(ctx, request, position)
+	}
+	ingress := &o.config.Meter.Ingress
+	permit, err := ingress.AcquirePermit(ctx, fetch.startedAt.Add(min(fetch.deadline.Sub(fetch.startedAt)/4, maxRemuxSlack)))
+	if err != nil {
+		return result, err
+	}
+	ctx = workerclient.WithOverdueHook(ctx, capacity.TargetTransferTime, func() { ingress.MarkOverdue(permit) })
+	endCall, calledAt := o.config.Meter.StartCall(key.Title), time.Now()
+	result, err = o.config.Workers.Remux(ctx, request, position)
+	ingress.ReleasePermit(permit, result.TransferTime)
+	switch code := problem.GetCode(err); {
+	case err == nil:
+		endCall(capacity.Answered)
+	case ctx.Err() == nil && (code == problem.Busy || code == problem.SourceUnavailable):
+		endCall(capacity.Refused)
+	default:
+		endCall(capacity.Abandoned)
+	}
+	if result.CommitTime > 0 {
+		o.config.Meter.AddCommit(result.CommitTime, time.Since(calledAt))
+	}
+	return result, err
 }
 
 // PrefetchSegments makes the segments of a copied track in the must intervals ready. A remux
@@ -145,7 +181,8 @@ func (o *Originals) prefetchInterval(
 			defer cancel()
 			// The next statement retries, and a request for the segment reports the cause.
 			request := storeview.CopyRequest{Key: key, IsPrefetch: true}
-			_, _ = o.fetchOrReplace(ctx, readiness, title.ID, request, manifest, max(timeline.GetStart(index)-position, 0))
+			lead := min(max(timeline.GetStart(index)-position, 0), viewer.MaxUrgentLead)
+			_, _ = o.fetchOrReplace(ctx, readiness, title.ID, request, manifest, fixNeed(lead))
 		}()
 	}
 }

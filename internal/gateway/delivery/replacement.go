@@ -22,16 +22,15 @@ const (
 	typicalSourceBytes = 1_000_000
 )
 
-// fetchOrReplace returns the segment at request.Key, which a playhead reaches after lead.
+// fetchOrReplace returns the segment at request.Key, for a viewer with the result of getNeed.
 // If it cannot be copied, a claim encodes it.
 func (o *Originals) fetchOrReplace(
 	ctx context.Context, readiness *storeview.Title, titleID string, request storeview.CopyRequest,
-	manifest *segment.Manifest, lead time.Duration,
+	manifest *segment.Manifest, getNeed func() viewer.Need,
 ) (*storeview.Object, error) {
 	key, timeline := request.Key, manifest.GetTimeline(manifest.FindTrack(request.Key.Track))
 	request.StoredTrack = manifest.FindStoredTrack(key.Track)
-	request.Remux = o.newRemux(titleID, key, timeline.GetStart(key.Index), lead)
-	object, err := readiness.FetchCopied(ctx, request)
+	object, err := o.fetchInTier(ctx, readiness, titleID, request, timeline.GetStart(key.Index), getNeed)
 	if !errors.Is(err, media.ErrNeedsEncode) {
 		return object, err
 	}
@@ -39,8 +38,9 @@ func (o *Originals) fetchOrReplace(
 	if err != nil {
 		return nil, err
 	}
-	if !request.IsPrefetch {
-		lead = 0 // An encode can take longer than a player's buffer lasts.
+	var lead time.Duration // A request has none, because an encode can take longer than a player's buffer lasts.
+	if request.IsPrefetch {
+		lead = getNeed().Lead
 	}
 	withdraw := func() {}
 	err = readiness.WaitUntilReady(ctx, key, func() {
@@ -58,7 +58,7 @@ func (o *Originals) fetchOrReplace(
 	if err != nil {
 		return nil, err
 	}
-	return readiness.FetchCopied(ctx, request)
+	return o.fetchInTier(ctx, readiness, titleID, request, timeline.GetStart(key.Index), fixNeed(lead))
 }
 
 // buildReplacementDemand returns the demand for the segment at key, which lasts duration. It belongs to no session,

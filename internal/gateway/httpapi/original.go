@@ -10,7 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/gateway/playlist"
 	"github.com/dimora/playhead/internal/gateway/storeview"
 	"github.com/dimora/playhead/internal/gateway/titles"
-	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -47,10 +46,9 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if canMove && (!c.heldAt.IsZero() || title.HasDigestRecords()) {
 		c.cancelAfter(s.GetWorkerLinkContext(), ErrNoWorker)
 	}
-	var lead time.Duration
-	start, hint := manifest.GetTimeline(track).GetStart(key.Index), readHint(c)
-	s.useViewer(c, func(now time.Duration, v *viewer.Viewer) { lead = v.EstimateCopiedLead(now, key, start, hint) })
-	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.Manifest, lead)
+	getNeed, endTracking := s.trackCopiedNeed(c, key, manifest.GetTimeline(track))
+	defer endTracking()
+	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.Manifest, getNeed)
 }
 
 // describeOriginal returns nil for a title without an original.

@@ -28,7 +28,7 @@ import (
 
 // fakeWorkers builds formatSegmentBody in a second.
 type fakeWorkers struct {
-	remuxCount                 atomic.Int64
+	remuxCount, spareCount     atomic.Int64
 	isUnreachable, needsEncode bool
 	// loseRace, if set, runs instead of a publish.
 	loseRace func()
@@ -37,7 +37,9 @@ type fakeWorkers struct {
 func (w *fakeWorkers) HasReachableWorker() bool { return !w.isUnreachable }
 
 func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _ time.Duration) (workerclient.Result, error) {
-	w.remuxCount.Add(1)
+	if w.remuxCount.Add(1); request.GetIsSpare() {
+		w.spareCount.Add(1)
+	}
 	time.Sleep(time.Second)
 	if w.needsEncode {
 		return workerclient.Result{}, media.ErrNeedsEncode

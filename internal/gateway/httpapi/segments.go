@@ -61,13 +61,12 @@ func (s *server) getSegment(c *call) error {
 		}
 		return err
 	}
-	var wait time.Duration
 	if !c.heldAt.IsZero() {
-		wait = time.Since(c.heldAt)
+		wait := time.Since(c.heldAt)
 		s.counters.encodeWait.Observe(wait.Seconds())
 		c.writer.Header()["Server-Timing"] = []string{"encode-wait;dur=" + strconv.FormatFloat(1000*wait.Seconds(), 'f', 1, 64)}
 	}
-	s.reportThroughput(c, wait, key, len(object.Data))
+	s.reportThroughput(c, time.Since(c.startedAt), key, len(object.Data))
 	c.trace.EnterStage(stage.Send)
 	return s.writeObject(c, key, object)
 }

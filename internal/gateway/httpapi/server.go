@@ -97,6 +97,7 @@ type Config struct {
 type server struct {
 	Config
 	ciphertexts *otter.Cache[ciphertextID, *storeview.Object]
+	sessionless *otter.Cache[sessionlessID, *sessionlessViewer]
 	counters    counters
 	originals   *delivery.Originals
 	startedAt   time.Time
@@ -146,7 +147,7 @@ var routes = []route{
 // RegisterRoutes adds every path under /v1/ to mux, and the API's metrics to config.Metrics.
 func RegisterRoutes(mux *http.ServeMux, config Config) {
 	s := &server{
-		Config: config, ciphertexts: newCiphertextCache(), startedAt: time.Now(),
+		Config: config, ciphertexts: newCiphertextCache(), sessionless: newSessionlessCache(), startedAt: time.Now(),
 		originals: delivery.NewOriginals(delivery.Config{
 			Titles: config.Titles, View: config.View, Workers: config.Workers, Monitor: config.Monitor,
 			GetClusterContext: config.GetClusterContext, StateDemand: config.Sessions.StateDemand, Meter: &config.Sessions.Remuxes,

@@ -33,6 +33,8 @@ type CopyRequest struct {
 	Remux       RemuxFunc
 	// IsPrefetch means that the caller does not use the result.
 	IsPrefetch bool
+	// WaitForStart, if set, is called once before a segment that is not in memory is read or built.
+	WaitForStart func() error
 }
 
 // FetchCopied returns the segment of request. It calls Remux, once for all concurrent requests
@@ -47,6 +49,13 @@ func (t *Title) FetchCopied(ctx context.Context, request CopyRequest) (*Object, 
 			if object := cmp.Or(t.takeUnsent(key), t.GetCached(key)); object != nil {
 				return object, nil
 			}
+		}
+		if waitForStart := request.WaitForStart; waitForStart != nil {
+			if err := waitForStart(); err != nil {
+				return nil, err
+			}
+			request.WaitForStart = nil
+			continue
 		}
 		if object, err := t.fetchFromPeer(ctx, key, ByteRange{}); object != nil || err != nil {
 			return object, err

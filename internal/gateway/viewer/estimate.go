@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"cmp"
-	"strings"
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
@@ -40,8 +39,7 @@ type estimate struct {
 	// The estimate is demand for demandTitle until expiresAt. Only a request for a missing segment starts that.
 	demandTitle Title
 	expiresAt   time.Duration
-	// copiedRun holds the consecutive indexes of the latest requests for copied segments.
-	copiedRun segment.Range
+	copied      copiedTrack
 }
 
 // ObserveRequest updates the estimated playhead. It is called for every segment
@@ -103,33 +101,6 @@ func (v *Viewer) ObserveJoinedRequest(now time.Duration, key segment.Key, extraC
 
 // isPredecessor reports whether next is the segment after key in the same track.
 func isPredecessor(key, next segment.Key) bool { return key.Title.Key(key.Track, key.Index+1) == next }
-
-// ObserveCopiedRequest ends the estimated demand for the encoded track that the copied segment at key replaces.
-func (v *Viewer) ObserveCopiedRequest(now time.Duration, titleID string, key segment.Key) {
-	if v.copiedExpiresAt = now + TTL; v.copiedTitleID != titleID {
-		v.copiedTitleID = strings.Clone(titleID) // It is a substring of the request's URL.
-	}
-	e := v.getEstimate(key.Track)
-	if e.expiresAt = 0; key.Index != e.copiedRun.End {
-		e.copiedRun.Start = key.Index
-	}
-	e.copiedRun.End = key.Index + 1
-}
-
-// EstimateCopiedLead returns the playback time until the viewer needs the requested copied segment at key, which
-// begins at the media time start. It is zero after a seek, whose request can precede its statement.
-func (v *Viewer) EstimateCopiedLead(now time.Duration, key segment.Key, start time.Duration, hint Hint) time.Duration {
-	switch run := v.getEstimate(key.Track).copiedRun; {
-	case key.Index == run.Start || !run.Contains(key.Index):
-		return 0
-	case v.HasStatement(now):
-		return max(scaleDuration(start-v.stated.extrapolatePosition(now), 1/v.stated.getWindowRate()), 0)
-	case hint.HasBufferLength:
-		return hint.BufferLength
-	default:
-		return demand.MustHorizon
-	}
-}
 
 // observeFullBuffer learns the player's buffer limit from its first idle period. A request never has
 // a longer lead, which bounds the error of the estimate at a higher rate or after a skip within the buffer.

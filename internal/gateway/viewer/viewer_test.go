@@ -291,18 +291,3 @@ func TestThrottlingEndsWithin3SecondsOfPlayback(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyARequestThatContinuesARunOfCopiedSegmentsHasALead(t *testing.T) {
-	f := newFixture()
-	estimateLead := func(index uint32, cmcd string) time.Duration {
-		key := title.Key(segment.TrackOriginal, index)
-		f.viewer.ObserveCopiedRequest(f.now, title.ID, key)
-		return f.viewer.EstimateCopiedLead(f.now, key, time.Duration(index)*5*time.Second, ParseCMCD(cmcd))
-	}
-	require.Zero(t, estimateLead(0, ""))
-	require.Equal(t, demand.MustHorizon, estimateLead(1, ""))
-	require.Equal(t, 20*time.Second, estimateLead(2, "bl=20000"))
-	f.stateDemand(12*time.Second, 1)
-	require.Equal(t, 3*time.Second, estimateLead(3, ""))
-	require.Zero(t, estimateLead(50, ""), "a seek precedes its statement")
-}
