@@ -9,9 +9,13 @@ const browser = await puppeteer.launch({
 });
 after(() => browser.close());
 
-/** @param {import("node:test").TestContext} testContext */
+/**
+ * Returns a page in its own window. A tab that another one hides before it has loaded never starts to play.
+ * @param {import("node:test").TestContext} testContext
+ */
 export async function createFirefoxPage(testContext) {
-  const page = /** @type {Page} */ (/** @type {unknown} */ (await (await browser.createBrowserContext()).newPage()));
+  const context = await browser.createBrowserContext();
+  const page = /** @type {Page} */ (/** @type {unknown} */ (await context.newPage({ type: "window" })));
   testContext.after(() => page.close());
   return page;
 }
