@@ -173,22 +173,6 @@ func TestUnreachableHolderDoesNotMakeATitleDestroyed(t *testing.T) {
 	require.Empty(t, audit.DestroyedTitles)
 }
 
-func TestRestartsOfAMinorityAreNoRestore(t *testing.T) {
-	c := startCluster(t, 3)
-	c.publishTitle("a", 1)
-	c.waitHealthy()
-	epoch := c.client.GetEpoch()
-	for range 2 {
-		stopNodes(c.nodes[0])
-		startNodes(c.nodes[0])
-		c.waitHealthy()
-	}
-	require.NotEqual(t, epoch, c.client.GetEpoch())
-	require.False(t, c.client.MayBeRestoredSince(epoch))
-	stopNodes(c.nodes[1])
-	c.waitUntil(func() bool { return c.client.MayBeRestoredSince(epoch) }, "most streams have ended")
-}
-
 func TestPublishOfAnEpochNeverCommitsInARestoredStore(t *testing.T) {
 	c := startCluster(t, 3)
 	restoreNodes := c.backUpNodes(c.nodes...)
@@ -225,6 +209,5 @@ func TestWatcherReportsARestoreButNotARestart(t *testing.T) {
 	restoreNodes()
 	c.receiveEvent(events, model.EventReset)
 	require.NotEqual(t, epoch, c.client.GetEpoch())
-	require.True(t, c.client.MayBeRestoredSince(epoch))
 	require.Empty(t, c.receiveEvent(events, model.EventSnapshot).Ready)
 }

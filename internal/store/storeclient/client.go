@@ -84,8 +84,10 @@ func (c *Client) GetPool() *transport.Pool { return c.pool }
 // GetEpoch is transport.Pool.GetEpoch.
 func (c *Client) GetEpoch() uint64 { return c.pool.GetEpoch() }
 
-// MayBeRestoredSince is transport.Pool.MayBeRestoredSince.
-func (c *Client) MayBeRestoredSince(epoch uint64) bool { return c.pool.MayBeRestoredSince(epoch) }
+// AfterEpoch is transport.Pool.AfterEpoch.
+func (c *Client) AfterEpoch(epoch uint64, onEnd func()) (stop func() bool) {
+	return c.pool.AfterEpoch(epoch, onEnd)
+}
 
 // Lookup returns the entry of key from one node. ErrNotFound is only a hint, since that node may lag.
 func (c *Client) Lookup(ctx context.Context, key segment.Key) (model.Entry, error) {

@@ -35,7 +35,7 @@ type Connection struct {
 	state atomic.Pointer[storepb.NodeState]
 	// lastState outlasts the stream.
 	lastState atomic.Pointer[storepb.NodeState]
-	// streamEpoch is the epoch that began when the stream became usable.
+	// streamEpoch is the first epoch of which the latest stream is a witness.
 	streamEpoch atomic.Uint64
 	// isSilent is set while a heartbeat is overdue.
 	isSilent atomic.Bool
@@ -128,8 +128,8 @@ func (c *Connection) CheckPublish() *storepb.Response {
 // GetLastState returns the state that the node last reported on any stream, or nil.
 func (c *Connection) GetLastState() *storepb.NodeState { return c.lastState.Load() }
 
-// HasReconnectedSince reports whether the node's latest stream is newer than epoch. If not, the process
-// of an earlier GetLastState has run since then, so no restore has replaced its index.
+// HasReconnectedSince reports whether the node's latest stream is no witness of epoch. If it is one, the
+// process of an earlier GetLastState has the history of that epoch, so no restore has replaced its index.
 func (c *Connection) HasReconnectedSince(epoch uint64) bool { return c.streamEpoch.Load() > epoch }
 
 // GetReachableState is GetState, but also returns nil while a heartbeat is overdue.

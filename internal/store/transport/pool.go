@@ -50,7 +50,7 @@ type Pool struct {
 	newestState           atomic.Pointer[storepb.NodeState]
 	lastStreamError       atomic.Pointer[error]
 	view                  atomic.Pointer[View]
-	epoch                 atomic.Uint64
+	epoch                 atomic.Pointer[poolEpoch]
 	readHedging           *hedge.Policy
 	packedHedging         *hedge.Policy
 
@@ -82,6 +82,7 @@ func NewPool(config Config) *Pool {
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.heartbeatPhase = rand.IntN(infrequentHeartbeatTicks)
 	pool.members.Store(new([]Member))
+	pool.epoch.Store(newPoolEpoch(0))
 	pool.view.Store(&View{Outdated: make(chan struct{})})
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
@@ -107,21 +108,6 @@ func (p *Pool) EnableFrequentHeartbeats() { p.hasFrequentHeartbeats.Store(true) 
 
 // GetMembers returns the members in ID order, or none before any node has answered. The result is immutable.
 func (p *Pool) GetMembers() []Member { return *p.members.Load() }
-
-// GetEpoch counts the streams that have become usable or have ended. A restore restarts the nodes, so
-// whatever was read from the store during an epoch is still stored for as long as that epoch lasts.
-func (p *Pool) GetEpoch() uint64 { return p.epoch.Load() }
-
-// MayBeRestoredSince reports whether epoch has ended, unless most members have kept their streams since then.
-func (p *Pool) MayBeRestoredSince(epoch uint64) bool {
-	members, keptCount := p.GetMembers(), 0
-	for _, member := range members {
-		if member.state.Load().GetClusterId() != 0 && member.streamEpoch.Load() <= epoch {
-			keptCount++
-		}
-	}
-	return 2*keptCount <= len(members) && p.GetEpoch() != epoch
-}
 
 // GetNewestState returns the state from which GetMembers was derived, or nil.
 func (p *Pool) GetNewestState() *storepb.NodeState { return p.newestState.Load() }

@@ -50,7 +50,7 @@ func (p *Pool) maintainStream(ctx context.Context, connection *Connection) {
 		p.lastStreamError.Store(&err)
 		if connection.state.Swap(nil) != nil && ctx.Err() == nil {
 			backoff.Reset()
-			p.epoch.Add(1)
+			p.endEpochWithoutMajority()
 			p.config.Logger.Warn("lost the connection to a store node", "address", connection.Address, "error", err)
 		}
 		p.UpdateMembers()
@@ -133,9 +133,10 @@ func (s *clientStream) receiveResponses() error {
 				return err
 			}
 			// A node without a cluster ID gets no requests, because it can join another cluster before its next state.
-			if s.connection.state.Load().GetClusterId() == 0 && batch.State.ClusterId != 0 {
-				s.connection.streamEpoch.Store(s.pool.epoch.Add(1))
-				s.connection.setRequestQueue(s.requests)
+			if isNewStream := s.connection.state.Load().GetClusterId() == 0; batch.State.ClusterId != 0 {
+				if s.pool.checkContinuity(s.connection, batch.State, isNewStream); isNewStream {
+					s.connection.setRequestQueue(s.requests)
+				}
 			}
 			s.connection.state.Store(batch.State)
 			s.connection.lastState.Store(batch.State)

@@ -31,7 +31,7 @@ const publishTimeout = time.Minute
 // Store is the part of storeclient.Client that the executor uses.
 type Store interface {
 	provenance.Store
-	MayBeRestoredSince(epoch uint64) bool
+	AfterEpoch(epoch uint64, onEnd func()) (stop func() bool)
 }
 
 // Sealer is the part of keyring.Keyring that the executor uses.

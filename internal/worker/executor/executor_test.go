@@ -95,7 +95,7 @@ type baseStore struct{ Store }
 
 func (baseStore) GetEpoch() uint64 { return 0 }
 
-func (baseStore) MayBeRestoredSince(uint64) bool { return false }
+func (baseStore) AfterEpoch(uint64, func()) func() bool { return func() bool { return true } }
 
 type emptyStore struct{ baseStore }
 

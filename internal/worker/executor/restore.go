@@ -11,11 +11,7 @@ import (
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
-	"github.com/dimora/playhead/internal/wait"
 )
-
-// epochPollInterval is shorter than the delay of a reconnection, because a paused worker does not see the store's downtime.
-const epochPollInterval = 5 * time.Millisecond
 
 var (
 	errProbeReplaced    = problem.Errorf(problem.Busy, "the title was probed again after a restore of the store")
@@ -90,7 +86,7 @@ func (e *Executor) repeatAfterRestore(publish func(epoch uint64) error) error {
 	for {
 		epoch := e.config.Store.GetEpoch()
 		err := publish(epoch)
-		if !errors.Is(err, storeclient.ErrEpochEnded) && (err != nil || !e.config.Store.MayBeRestoredSince(epoch)) {
+		if !errors.Is(err, storeclient.ErrEpochEnded) && (err != nil || e.config.Store.GetEpoch() == epoch) {
 			return err
 		}
 	}
@@ -111,13 +107,9 @@ func (e *Executor) runWhileProbeIsStored(ctx context.Context, task Task, publish
 		}
 		attempt, cancel := context.WithCancel(ctx)
 		epoch := task.usedProbe.Load().epoch
-		go func() {
-			defer cancel()
-			for wait.Sleep(attempt, epochPollInterval) == nil && !e.config.Store.MayBeRestoredSince(epoch) {
-				continue
-			}
-		}()
+		stopWatching := e.config.Store.AfterEpoch(epoch, cancel)
 		err = publish(attempt, &epoch)
+		stopWatching()
 		isInterrupted := err != nil && attempt.Err() != nil && ctx.Err() == nil ||
 			errors.Is(err, storeclient.ErrEpochEnded) && task.pagesEpoch == nil
 		if cancel(); !isInterrupted {

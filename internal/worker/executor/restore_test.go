@@ -23,7 +23,9 @@ import (
 // restorableStore calls beforeSegment, if set, before it commits a segment.
 type restorableStore struct {
 	slowPageStore
-	epoch, restoreEpoch               atomic.Uint64
+	epoch atomic.Uint64
+	// epochEnds holds the callbacks of AfterEpoch.
+	epochEnds                         sync.Map
 	beforeSegment, beforeSupersession func()
 }
 
@@ -33,7 +35,15 @@ func newRestorableStore() *restorableStore {
 
 func (s *restorableStore) GetEpoch() uint64 { return s.epoch.Load() }
 
-func (s *restorableStore) MayBeRestoredSince(epoch uint64) bool { return epoch < s.restoreEpoch.Load() }
+func (s *restorableStore) AfterEpoch(epoch uint64, onEnd func()) (stop func() bool) {
+	if s.epochEnds.Store(&onEnd, onEnd); epoch != s.GetEpoch() {
+		onEnd()
+	}
+	return func() bool {
+		_, isPending := s.epochEnds.LoadAndDelete(&onEnd)
+		return isPending
+	}
+}
 
 func (s *restorableStore) PublishContent(
 	ctx context.Context, key segment.Key, content storeclient.Content,
@@ -45,7 +55,7 @@ func (s *restorableStore) PublishContent(
 	}
 	if err := ctx.Err(); err != nil {
 		return model.Entry{}, false, err
-	} else if content.Epoch != nil && s.MayBeRestoredSince(*content.Epoch) {
+	} else if content.Epoch != nil && *content.Epoch != s.GetEpoch() {
 		return model.Entry{}, false, storeclient.ErrEpochEnded
 	}
 	return s.slowPageStore.PublishContent(ctx, key, content)
@@ -53,7 +63,10 @@ func (s *restorableStore) PublishContent(
 
 func (s *restorableStore) restoreEmptyBackup() {
 	s.objects.Clear()
-	s.restoreEpoch.Store(s.epoch.Add(1))
+	s.epoch.Add(1)
+	for _, onEnd := range s.epochEnds.Range {
+		onEnd.(func())()
+	}
 }
 
 func (s *restorableStore) getText(t *testing.T, track segment.Track) string {
@@ -174,20 +187,5 @@ func TestPublishThatWaitsThroughARestoreAddsNothing(t *testing.T) {
 		}
 		require.Equal(t, problem.Busy, problem.GetCode(executeTask(segment.Track720p)))
 		require.Empty(t, store.getText(t, segment.Track720p)+store.getText(t, segment.TrackManifest))
-	})
-}
-
-func TestSlowPublishOutlastsTheRestartsOfOneNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store, attemptCount := newRestorableStore(), 0
-		executeTask := store.newWorker(t, pageEncoder{page: "old"})
-		require.NoError(t, executeTask(segment.TrackManifest))
-		store.beforeSegment = func() {
-			attemptCount++
-			store.epoch.Add(1)
-			time.Sleep(time.Second)
-		}
-		require.NoError(t, executeTask(segment.Track720p))
-		require.Equal(t, 1, attemptCount)
 	})
 }
