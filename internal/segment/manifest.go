@@ -2,12 +2,8 @@ package segment
 
 import (
 	"encoding/json"
-	"fmt"
 	"time"
 )
-
-// manifestFormat is the version of the stored manifest encoding.
-const manifestFormat = 1
 
 // Manifest is the result of probing a title version. It is published under TrackManifest, and is enough
 // to write every playlist. The tag "output" marks the fields in which two manifests of one version can differ.
@@ -72,7 +68,7 @@ type TrackInfo struct {
 	// SurroundChannelCount is set for copied audio with more than two channels.
 	SurroundChannelCount int `json:"surround_channel_count,omitempty"`
 	// Starts is nil for a track on the grid.
-	Starts StartTimes `json:"start_intervals_us,omitempty"`
+	Starts *StartTimes `json:"start_intervals_us,omitempty"`
 	// InitSegment is the fMP4 initialization segment, if the track has one.
 	InitSegment []byte `json:"init_segment,omitempty"`
 }
@@ -81,7 +77,7 @@ type TrackInfo struct {
 func (t *TrackInfo) FindFirstFrame(index uint32) int64 {
 	rate := t.FrameRate
 	if t.Starts != nil {
-		return rate.FindFrameFrom(t.Starts[index])
+		return rate.FindFrameFrom(t.Starts.Get(index))
 	}
 	return (int64(GetStart(index)/time.Second)*rate.Frames - t.Phase + rate.Seconds - 1) / rate.Seconds
 }
@@ -140,28 +136,4 @@ func (m *Manifest) FindTrack(track Track) *TrackInfo {
 		}
 	}
 	return nil
-}
-
-type storedManifest struct {
-	Format        int `json:"format"`
-	ProbeRevision int `json:"probe_revision"`
-	Manifest
-}
-
-// EncodeManifest returns the stored form of manifest.
-func EncodeManifest(manifest *Manifest) ([]byte, error) {
-	return json.Marshal(storedManifest{Format: manifestFormat, ProbeRevision: ProbeRevision, Manifest: *manifest})
-}
-
-// DecodeManifest reverses EncodeManifest.
-func DecodeManifest(encoded []byte) (*Manifest, error) {
-	var stored storedManifest
-	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return nil, fmt.Errorf("decode title manifest: %w", err)
-	}
-	if stored.Format != manifestFormat {
-		return nil, fmt.Errorf("title manifest has format %d, expected %d", stored.Format, manifestFormat)
-	}
-	stored.RevisionLag = ProbeRevision - stored.ProbeRevision
-	return &stored.Manifest, nil
 }

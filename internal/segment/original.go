@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -61,10 +62,11 @@ func (m *Manifest) ListAlignedKeyframes(track Track, start, end int64) (frames [
 	if aligned == nil {
 		return nil
 	}
-	for _, instant := range aligned.Starts {
-		if frame := aligned.FrameRate.FindFrameFrom(instant); start <= frame && frame < end {
-			frames = append(frames, frame)
-		}
+	count := int(aligned.Starts.Len())
+	findFrame := func(index int) int64 { return aligned.FindFirstFrame(uint32(index)) }
+	first := sort.Search(count, func(index int) bool { return findFrame(index) >= start })
+	for index := first; index < count && findFrame(index) < end; index++ {
+		frames = append(frames, findFrame(index))
 	}
 	return frames
 }

@@ -108,6 +108,6 @@ func TestManifestEncoding(t *testing.T) {
 	decoded, err := DecodeManifest(encoded)
 	require.NoError(t, err)
 	require.Equal(t, manifest, decoded)
-	_, err = DecodeManifest([]byte(`{"format": 2}`))
-	require.ErrorContains(t, err, "format 2")
+	_, err = DecodeManifest([]byte(`{"format": 3}`))
+	require.ErrorContains(t, err, "format 3")
 }

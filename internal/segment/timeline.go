@@ -1,8 +1,7 @@
 package segment
 
 import (
-	"encoding/json"
-	"slices"
+	"sort"
 	"time"
 )
 
@@ -19,34 +18,10 @@ func GetStart(index uint32) time.Duration { return time.Duration(index) * Durati
 // CountSegments returns the number of segments that cover media time [0, length).
 func CountSegments(length time.Duration) uint32 { return ToIndex(length + Duration - 1) }
 
-// StartTimes lists the media time at which each segment starts: ascending whole microseconds, from 0.
-// Its JSON form is the distance of each from the one before.
-type StartTimes []time.Duration
-
-// MarshalJSON implements json.Marshaler.
-func (s StartTimes) MarshalJSON() ([]byte, error) {
-	intervals := make([]int64, len(s))
-	for index, start := range s {
-		intervals[index] = (start - s[max(index-1, 0)]).Microseconds()
-	}
-	return json.Marshal(intervals)
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (s *StartTimes) UnmarshalJSON(encoded []byte) error {
-	err := json.Unmarshal(encoded, (*[]time.Duration)(s))
-	var start time.Duration
-	for index, interval := range *s {
-		start += interval * time.Microsecond
-		(*s)[index] = start
-	}
-	return err
-}
-
 // Timeline divides the media time [0, End) into the segments of one track.
 type Timeline struct {
 	// Starts is nil for the grid.
-	Starts StartTimes
+	Starts *StartTimes
 	End    time.Duration
 }
 
@@ -55,7 +30,7 @@ func (t Timeline) CountSegments() uint32 {
 	if t.Starts == nil {
 		return CountSegments(t.End)
 	}
-	return uint32(len(t.Starts))
+	return t.Starts.Len()
 }
 
 // FindIndex returns the segment that covers position, or the nearest one.
@@ -63,7 +38,7 @@ func (t Timeline) FindIndex(position time.Duration) uint32 {
 	if t.Starts == nil {
 		return ToIndex(min(position, t.End-1))
 	}
-	next, _ := slices.BinarySearch(t.Starts, position+1)
+	next := sort.Search(int(t.Starts.Len()), func(index int) bool { return t.Starts.Get(uint32(index)) > position })
 	return uint32(max(next-1, 0))
 }
 
@@ -75,16 +50,16 @@ func (t Timeline) GetStart(index uint32) time.Duration {
 	case t.Starts == nil:
 		return GetStart(index)
 	default:
-		return t.Starts[index]
+		return t.Starts.Get(index)
 	}
 }
 
 // FindLongestDuration returns the duration of the longest segment.
-func (t Timeline) FindLongestDuration() (longest time.Duration) {
-	for index := range t.CountSegments() {
-		longest = max(longest, t.GetStart(index+1)-t.GetStart(index))
+func (t Timeline) FindLongestDuration() time.Duration {
+	if t.Starts == nil {
+		return min(t.End, Duration)
 	}
-	return longest
+	return max(time.Duration(t.Starts.header.LongestInterval)*time.Microsecond, t.End-t.Starts.Get(t.Starts.Len()-1))
 }
 
 // Range is the half-open interval of segment indexes [Start, End).

@@ -11,11 +11,13 @@ import (
 func TestStoredTimelineCoversEveryPositionOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		track := TrackInfo{Track: TrackOriginal}
+		var starts []time.Duration
 		var end time.Duration
 		for _, microseconds := range rapid.SliceOfN(rapid.IntRange(1, 12_000_000), 1, 20).Draw(t, "durations") {
-			track.Starts = append(track.Starts, end)
+			starts = append(starts, end)
 			end += time.Duration(microseconds) * time.Microsecond
 		}
+		track.Starts = NewStartTimes(starts...)
 		encoded, err := EncodeManifest(&Manifest{
 			Duration: end, Tracks: []TrackInfo{{Track: Track720p}},
 			Original: Original{Tracks: []TrackInfo{track}, HasAlignedRenditions: true},

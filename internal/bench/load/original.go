@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/bench/trace"
@@ -103,11 +104,11 @@ func (r *replay) waitForTimeline(ctx context.Context, session *session, id trace
 			} else if len(durations) != track.SegmentCount {
 				return fmt.Errorf("%w: the playlist has %d segments, expected %d", ErrWrongContent, len(durations), track.SegmentCount)
 			}
-			timeline := &segment.Timeline{}
-			for _, duration := range durations {
-				timeline.Starts, timeline.End = append(timeline.Starts, timeline.End), timeline.End+duration
+			starts := make([]time.Duration, len(durations)+1)
+			for index, duration := range durations {
+				starts[index+1] = starts[index] + duration
 			}
-			copied.timeline.Store(timeline)
+			copied.timeline.Store(&segment.Timeline{Starts: segment.NewStartTimes(starts[:len(durations)]...), End: starts[len(durations)]})
 			return nil
 		})
 	}

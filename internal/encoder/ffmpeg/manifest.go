@@ -92,7 +92,7 @@ func (p *titleProbe) addCosts(manifest *segment.Manifest) {
 	for ordinal, track := range transcode.ListRenditions(video) {
 		manifest.CostFactors.PixelCounts[ordinal] = uint32(track.Width * track.Height)
 	}
-	var keyframeTimes segment.StartTimes
+	var keyframeTimes []time.Duration
 	manifest.SourceCosts, keyframeTimes = container.ComputeSourceCosts(extents, origin, firstFrameTimes)
 	if manifest.SourceCosts != nil {
 		manifest.CostFactors.ShortGOPSeconds = segment.FindShortGOP(keyframeTimes)

@@ -48,7 +48,9 @@ func (title *testTitle) requireExactVideo(t *testing.T) {
 	for index := range seconds {
 		require.InDelta(t, expectedSeconds[index]-expectedSeconds[0], seconds[index], 0.0011, "frame %d", index)
 	}
-	for index, start := range title.Manifest.FindTrack(segment.TrackOriginal).Starts {
+	starts := title.Manifest.FindTrack(segment.TrackOriginal).Starts
+	for index := range int(starts.Len()) {
+		start := starts.Get(uint32(index))
 		seconds, hashes = hashFrames(t, slices.Concat(segments[0], segments[1+index]), decodeVideo)
 		require.InDelta(t, start.Seconds(), seconds[0], 1e-4)
 		require.Equal(t, expectedHashes[:len(hashes)], hashes, "segment %d", index)
@@ -237,7 +239,7 @@ func TestGainedOriginalWithAnOpenGOPKeepsTheStoredVersion(t *testing.T) {
 			require.NoError(t, encoder.CompareFields(probe.Manifest, title.indexSource(t).Manifest.OmitAddedCopies(probe.Manifest)))
 		}
 		if testCase.expectsOriginal {
-			require.Len(t, title.remuxTrack(t, segment.TrackOriginal), 1+len(title.Manifest.Original.Tracks[0].Starts))
+			require.Len(t, title.remuxTrack(t, segment.TrackOriginal), 1+int(title.Manifest.Original.Tracks[0].Starts.Len()))
 		} else {
 			require.Empty(t, title.Manifest.Original.Tracks, testCase)
 			require.Contains(t, title.Manifest.Original.Refusals[segment.TrackOriginal], "no encode can replace")

@@ -27,9 +27,9 @@ func TestCopiedAudioAndItsReplacementsStartWithTheirGOPs(t *testing.T) {
 		require.NoError(t, err)
 		replacement, err := fragment.ParseSamples(encoded[0])
 		require.NoError(t, err)
-		require.InDelta(t, starts[index].Seconds()+1024.0/44100, float64(samples[0].DecodeTime)/44100, 1024.0/44100+0.001)
+		require.InDelta(t, starts.Get(uint32(index)).Seconds()+1024.0/44100, float64(samples[0].DecodeTime)/44100, 1024.0/44100+0.001)
 		require.Equal(t, samples[0].DecodeTime, replacement[0].DecodeTime)
-		if index+1 < len(starts) {
+		if index+1 < int(starts.Len()) {
 			require.Len(t, replacement, len(samples))
 		}
 	}

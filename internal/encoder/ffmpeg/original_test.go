@@ -140,9 +140,9 @@ func TestOriginalHasTheFramesAndTimesOfItsSource(t *testing.T) {
 			require.Equal(t, parseTimescale(t, title.Manifest.Tracks[0].InitSegment), parseTimescale(t, segments[0]))
 			// The last segment decodes alone, from the time in the manifest.
 			starts := title.Manifest.FindTrack(segment.TrackOriginal).Starts
-			seconds, hashes = hashFrames(t, slices.Concat(segments[0], segments[len(starts)]), decodeVideo)
+			seconds, hashes = hashFrames(t, slices.Concat(segments[0], segments[starts.Len()]), decodeVideo)
 			require.Equal(t, expectedHashes[len(expectedHashes)-len(hashes):], hashes)
-			require.InDelta(t, starts[len(starts)-1].Seconds(), seconds[0], 1e-6)
+			require.InDelta(t, starts.Get(starts.Len()-1).Seconds(), seconds[0], 1e-6)
 
 			expectedSeconds, expectedHashes = hashFrames(t, title.file.data, copyAudio)
 			audio := slices.Concat(title.remuxTrack(t, firstAudioTrack.ToCopied())...)
@@ -261,11 +261,11 @@ func TestAlignedSegmentsStartAtTheKeyframesOfTheOriginal(t *testing.T) {
 		cut := fragment.NewCut(title.Manifest, aligned, index)
 		return cut.Join(encoded[cut.Sources.Start:cut.Sources.End])
 	})
-	require.Len(t, aligned.Starts, 3)
+	require.EqualValues(t, 3, aligned.Starts.Len())
 	requireContiguousTimestamps(t, slices.Concat(segments...))
 	frameCount := 0
-	for index, start := range aligned.Starts {
-		require.InDelta(t, time.Duration(frameCount)*1001*time.Second/30000, start, 1000)
+	for index := range aligned.Starts.Len() {
+		require.InDelta(t, time.Duration(frameCount)*1001*time.Second/30000, aligned.Starts.Get(index), 1000)
 		for _, number := range decodeFrameNumbers(t, slices.Concat(segments[0], segments[1+index])) {
 			require.Equal(t, frameCount, number)
 			frameCount++

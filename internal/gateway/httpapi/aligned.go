@@ -53,7 +53,7 @@ func (s *server) joinAlignedSegment(c *call, title *storeview.Title, key segment
 // findMissingAligned returns the first segment of an aligned track, from index on, that has a missing source.
 func findMissingAligned(title *storeview.Title, manifest *segment.Manifest, track *segment.TrackInfo, index uint32) uint32 {
 	missing := title.FindNextMissing([]segment.Track{track.Track.ToEncoded()}, fragment.NewCut(manifest, track, index).Sources.Start)
-	return index + uint32(sort.Search(len(track.Starts)-int(index), func(offset int) bool {
+	return index + uint32(sort.Search(int(track.Starts.Len())-int(index), func(offset int) bool {
 		return fragment.NewCut(manifest, track, index+uint32(offset)).Sources.End > missing
 	}))
 }

@@ -56,9 +56,11 @@ func (w *fakeWorkers) Remux(_ context.Context, request *workerpb.RemuxRequest, _
 // addOriginal gives film an original with segments of 9 s, and a copy of its default audio.
 func (h *harness) addOriginal() {
 	manifest, video := *filmManifest, segment.TrackInfo{Track: segment.TrackOriginal}
+	var starts []time.Duration
 	for start := time.Duration(0); start < manifest.Duration; start += 9 * time.Second {
-		video.Starts = append(video.Starts, start)
+		starts = append(starts, start)
 	}
+	video.Starts = segment.NewStartTimes(starts...)
 	manifest.Tracks = slices.Clone(manifest.Tracks)
 	manifest.Tracks[0].FrameRate = segment.FrameRate{Frames: 25, Seconds: 1}
 	manifest.Original = segment.Original{

@@ -18,7 +18,7 @@ import (
 func newLadderManifest() *segment.Manifest {
 	manifest := &segment.Manifest{Duration: time.Second, Original: segment.Original{Tracks: []segment.TrackInfo{
 		{
-			Track: segment.TrackOriginal, Starts: segment.StartTimes{0}, Width: 1920, Height: 700,
+			Track: segment.TrackOriginal, Starts: segment.NewStartTimes(0), Width: 1920, Height: 700,
 			BitsPerSecond: 500_000, PeakBitsPerSecond: 600_000,
 		},
 	}}}

@@ -128,7 +128,7 @@ func TestAllMediaPlaylistsShareOneTargetDuration(t *testing.T) {
 		tracks := []segment.TrackInfo{video, newAudio(0, ""), subtitles}
 		manifest := &segment.Manifest{Duration: longestSegment + time.Second, Tracks: tracks}
 		manifest.Original = segment.Original{HasAlignedRenditions: true, Tracks: []segment.TrackInfo{
-			{Track: segment.TrackOriginal, Starts: segment.StartTimes{0, longestSegment}}, {Track: newAudio(0, "").Track.ToCopied()},
+			{Track: segment.TrackOriginal, Starts: segment.NewStartTimes(0, longestSegment)}, {Track: newAudio(0, "").Track.ToCopied()},
 		}}
 		for _, track := range append(slices.Concat(tracks, manifest.Original.Tracks), *manifest.FindTrack(video.Track.ToAligned())) {
 			var output strings.Builder

@@ -28,7 +28,7 @@ func TestVariantsLeadToTheOriginalAndNeverMixLongSegmentsWithTheGrid(t *testing.
 	} {
 		manifest := &segment.Manifest{Duration: time.Duration(testCase.segmentSeconds) * time.Second}
 		manifest.Original = segment.Original{HasAlignedRenditions: testCase.hasAlignedRenditions, Tracks: []segment.TrackInfo{{
-			Track: segment.TrackOriginal, Starts: segment.StartTimes{0}, Width: 1920, Height: 1080,
+			Track: segment.TrackOriginal, Starts: segment.NewStartTimes(0), Width: 1920, Height: 1080,
 			BitsPerSecond: testCase.bitsPerSecond, PeakBitsPerSecond: testCase.bitsPerSecond * 3 / 2,
 		}}}
 		for _, rendition := range segment.Renditions {

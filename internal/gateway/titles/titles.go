@@ -26,7 +26,6 @@ type Manifest struct {
 	Epochs segment.EpochRange
 	// SubtitleVersion is set by ReplaceSubtitles.
 	SubtitleVersion *segment.TitleRef
-	storedBytes     int
 	sidecarRevision string
 }
 
@@ -48,7 +47,7 @@ func NewResolver(config sourcestate.Config) *Resolver {
 		config: config, upgrades: newUpgradeCache(),
 		manifests: otter.Must(&otter.Options[sourcestate.ObjectKey, Manifest]{
 			MaximumWeight: manifestCacheBytes,
-			Weigher:       func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.storedBytes) },
+			Weigher:       func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.EstimateBytes()) },
 		}),
 	}
 	r.describer, _ = config.Catalog.(source.Describer)
@@ -182,7 +181,7 @@ func (r *Resolver) decodeManifest(
 	}
 	return Manifest{
 		Manifest: manifest, IsSealed: object.IsSealed, Epochs: object.Epochs,
-		storedBytes: len(object.Data), sidecarRevision: manifest.GetSidecarRevision(),
+		sidecarRevision: manifest.GetSidecarRevision(),
 	}, nil
 }
 

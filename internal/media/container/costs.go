@@ -32,7 +32,7 @@ func ListIntervalExtents(page []byte, timescale Timescale, end time.Duration) it
 // firstFrameTimes holds the timestamp that the first frame of each segment shows. Without a keyframe the results are empty.
 func ComputeSourceCosts(
 	extents iter.Seq[Extent], origin time.Duration, firstFrameTimes []time.Duration,
-) (costs segment.SourceCosts, keyframeTimes segment.StartTimes) {
+) (costs segment.SourceCosts, keyframeTimes []time.Duration) {
 	byteCounts := make([]float64, len(firstFrameTimes))
 	for extent := range extents {
 		if extent.StartsWithKeyframe {

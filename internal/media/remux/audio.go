@@ -104,7 +104,7 @@ func (p audioPlan) readSegment(
 	rate, timescale := track.FrameRate, container.Timescale(audio.SampleRate)
 	first, titleEnd := track.FindFirstFrame(index), rate.FindFrameFrom(titleDuration-timescale.ConvertToDuration(p.Phase))
 	end := titleEnd
-	if int(index)+1 != len(track.Starts) {
+	if index+1 != track.Starts.Len() {
 		end = min(end, track.FindFirstFrame(index+1))
 	}
 	end = max(end, first+1)

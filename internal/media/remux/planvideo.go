@@ -75,9 +75,11 @@ func (p *videoPlan) planTrack(source *Source, titleDuration time.Duration, maxBi
 			track.PeakBitsPerSecond, maxBitsPerSecond)
 	}
 	var byteCount int64
-	for _, planned := range segments {
-		track.Starts, byteCount = append(track.Starts, convertFromVideoTicks(planned.start)), byteCount+planned.bytes
+	starts := make([]time.Duration, len(segments))
+	for index, planned := range segments {
+		starts[index], byteCount = convertFromVideoTicks(planned.start), byteCount+planned.bytes
 	}
+	track.Starts = segment.NewStartTimes(starts...)
 	track.BitsPerSecond = min(int(8*byteCount*videoTimescale/p.findEnd(source)), track.PeakBitsPerSecond)
 	if err := p.inspectInheritedSets(source, segments); err != nil {
 		return track, err

@@ -51,7 +51,7 @@ var (
 		Video: videoPlan{FrameTicks: 4004, DelayTicks: 4004}, Audio: map[int]audioPlan{0: {Phase: 16, ChannelCount: 2}},
 	}
 	fixedManifest = &segment.Manifest{Duration: 2300 * time.Millisecond}
-	fixedTrack    = &segment.TrackInfo{Track: segment.TrackOriginal, Starts: segment.StartTimes{0, 2002 * time.Millisecond}}
+	fixedTrack    = &segment.TrackInfo{Track: segment.TrackOriginal, Starts: segment.NewStartTimes(0, 2002*time.Millisecond)}
 	idrPacket     = []byte{0, 0, 0, 2, 0x65}
 )
 
@@ -90,7 +90,7 @@ func TestSegmentBytesNeverChange(t *testing.T) {
 	audio := rebuildFixedSegment(t, fixedPlan, track, []byte{0x21}, audioframes.BuildSilentFrame(2), 1997, 2020, 2044, 2113)
 	require.Equal(t, "c8fb0a2eefc3fac63f94d3651c74f60cb17fede9fc6cedb3b97abf7d2e3720ef", segment.ComputeDigest(audio).String())
 
-	track = &segment.TrackInfo{FrameRate: segment.FrameRate{Frames: 3, Seconds: 1}, Starts: segment.StartTimes{0, time.Second}}
+	track = &segment.TrackInfo{FrameRate: segment.FrameRate{Frames: 3, Seconds: 1}, Starts: segment.NewStartTimes(0, time.Second)}
 	aligned, err := fragment.NewCut(fixedManifest, track, 1).Join([][]byte{video, video})
 	require.NoError(t, err)
 	require.Equal(t, "fc3e4d7314f430a64a3a2e013522632f1a1ce58d8b5fe086282ed084b3d2dade", segment.ComputeDigest(aligned).String())

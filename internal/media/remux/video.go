@@ -93,15 +93,15 @@ func (p *videoPlan) selectSamples(source *Source, start, end int64) (*container.
 }
 
 // findBounds returns the ticks at which the segment at index starts and ends.
-func (p *videoPlan) findBounds(source *Source, starts segment.StartTimes, index int) (start, end int64) {
-	if end = p.findEnd(source); index+1 < len(starts) {
-		end = convertToTicks(starts[index+1], videoTimescale)
+func (p *videoPlan) findBounds(source *Source, starts *segment.StartTimes, index int) (start, end int64) {
+	if end = p.findEnd(source); index+1 < int(starts.Len()) {
+		end = convertToTicks(starts.Get(uint32(index+1)), videoTimescale)
 	}
-	return convertToTicks(starts[index], videoTimescale), end
+	return convertToTicks(starts.Get(uint32(index)), videoTimescale), end
 }
 
 // readSegment returns the samples of the segment at index. It fails with media.ErrNeedsEncode if they would not play.
-func (p *videoPlan) readSegment(source *Source, starts segment.StartTimes, index int) ([]mp4.FullSample, error) {
+func (p *videoPlan) readSegment(source *Source, starts *segment.StartTimes, index int) ([]mp4.FullSample, error) {
 	start, end := p.findBounds(source, starts, index)
 	pictures, err := p.readPictures(source, start, end)
 	// Damage would fail an encode too, unless only this worker's copy of the source has it.

@@ -78,10 +78,10 @@ func NewCut(manifest *segment.Manifest, track *segment.TrackInfo, index uint32) 
 	rate := track.FrameRate
 	cut := Cut{
 		index: index, rate: rate,
-		firstFrame: rate.FindFrameFrom(track.Starts[index]), endFrame: rate.FirstFrame(manifest.SegmentCount()),
+		firstFrame: rate.FindFrameFrom(track.Starts.Get(index)), endFrame: rate.FirstFrame(manifest.SegmentCount()),
 	}
-	if int(index)+1 < len(track.Starts) {
-		cut.endFrame = rate.FindFrameFrom(track.Starts[index+1])
+	if index+1 < track.Starts.Len() {
+		cut.endFrame = rate.FindFrameFrom(track.Starts.Get(index + 1))
 	}
 	cut.Sources = segment.Range{Start: rate.FindSegment(cut.firstFrame), End: rate.FindSegment(cut.endFrame-1) + 1}
 	return cut

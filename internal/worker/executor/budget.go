@@ -7,7 +7,6 @@ import (
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/fairshare"
 	"github.com/dimora/playhead/internal/memory"
-	"github.com/dimora/playhead/internal/segment"
 )
 
 // These are the sizes under a memory limit of at least fullBudgetLimit. Below it they shrink in proportion.
@@ -50,13 +49,4 @@ func (e *Executor) computeRemuxWeight(job encoder.Job) int64 {
 	duration := timeline.GetStart(job.Segments.End) - timeline.GetStart(job.Segments.Start)
 	size := int64(3 * duration.Seconds() * float64(track.PeakBitsPerSecond) / 8)
 	return min(max(size, minTaskBytes), scaleBudget(remuxBytes, e.config.MemoryLimit))
-}
-
-func estimateManifestBytes(manifest *segment.Manifest) int {
-	const fixedBytes, bytesPerStartTime = 8 << 10, 8
-	size := fixedBytes + len(manifest.EncoderData) + len(manifest.SourceCosts) + len(manifest.PageDigests)
-	for _, track := range manifest.Original.Tracks {
-		size += bytesPerStartTime * len(track.Starts)
-	}
-	return size
 }

@@ -28,7 +28,7 @@ func (e *Executor) newEpochKey(key segment.Key) cacheKey {
 func newManifestCache(config Config) *otter.Cache[cacheKey, *segment.Manifest] {
 	return otter.Must(&otter.Options[cacheKey, *segment.Manifest]{
 		MaximumWeight: config.computeCacheBytes(manifestCacheBytes, 64),
-		Weigher:       func(_ cacheKey, manifest *segment.Manifest) uint32 { return uint32(estimateManifestBytes(manifest)) },
+		Weigher:       func(_ cacheKey, manifest *segment.Manifest) uint32 { return uint32(manifest.EstimateBytes()) },
 	})
 }
 
