@@ -319,3 +319,6 @@ Start the second command only when the first has ended on host0. Compare `--fail
 The first machine logs each machine that holds up a step for over 10 s. Before the trace it waits without a limit, so watch its log.
 
 Still unlike the reference archive: all titles are MP4 with the index at the end, and all encoded footage of 3 hours has the long GOP.
+
+## The first table with long titles
+The question for one machine of 32 cores: with titles of up to 3 hours and slow nodes, where does the time of 5,000 viewers go, and which events make waits late?
