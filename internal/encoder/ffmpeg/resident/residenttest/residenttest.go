@@ -19,6 +19,7 @@ func Build(directory string) (string, error) {
 	}
 	path := filepath.Join(directory, resident.ProgramName)
 	build := exec.Command("go", "build", "-tags", "libav", "-o", path, "github.com/dimora/playhead/cmd/"+resident.ProgramName)
+	build.Env = append(os.Environ(), "CGO_ENABLED=1")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
