@@ -3,6 +3,8 @@
 # In new network and mount namespaces, joins three zones to a bridge, and runs COMMAND in each of them and on the bridge.
 set -eu
 mount -t tmpfs none /run
+# All viewers have one address, whose ports their cancelled requests would otherwise leave in TIME_WAIT.
+echo 1 >/proc/sys/net/ipv4/tcp_tw_reuse
 ip link set lo up
 ip link add zones up mtu 9000 type bridge
 ip address add 10.0.0.100/24 dev zones
