@@ -25,13 +25,18 @@ const reservedCodebook, noiseCodebook = 12, 13
 // maxElementCount is that of 22.2 channels.
 const maxElementCount = 16
 
+// maxSectionCount is that of 8 groups of short windows with 15 bands.
+const maxSectionCount = 8 * 15
+
 // frameParser finds the ends of the elements of one frame of AAC-LC. It computes no sample.
 type frameParser struct {
 	data []byte
 	// position counts bits. It lies beyond data after an error, where all bits are zero.
 	position int
 	bands    *bandTable
-	sections []section
+	// sections holds the sectionCount sections of a channel that have a band.
+	sections     [maxSectionCount]section
+	sectionCount int
 }
 
 // windowInfo is an ics_info.
@@ -44,12 +49,12 @@ type windowInfo struct {
 }
 
 // section is a run of bands with one codebook.
-type section struct{ codebook, bandCount, coefficientCount int }
+type section struct{ codebook, bandCount, coefficientCount uint16 }
 
 // ParseLayout returns the channel elements of a raw frame of AAC-LC. It is empty unless the whole frame is valid at sampleRate.
 func ParseLayout(frame []byte, sampleRate int64) Layout {
 	tableIndex := slices.IndexFunc(bandTables, func(table bandTable) bool { return sampleRate >= table.minSampleRate })
-	p := frameParser{data: frame, bands: &bandTables[max(tableIndex, 0)], sections: make([]section, 0, 64)}
+	p := frameParser{data: frame, bands: &bandTables[max(tableIndex, 0)]}
 	for layout := make([]byte, 0, maxElementCount); len(layout) <= maxElementCount; {
 		switch element := p.readBits(elementIDBits); {
 		case p.hasFailed():
@@ -173,7 +178,7 @@ func (p *frameParser) skipChannel(info *windowInfo) {
 		p.skipNoiseShaping(info.isShort)
 	}
 	p.failIf(p.readFlag()) // Only other object types have gain control.
-	for _, current := range p.sections {
+	for _, current := range p.sections[:p.sectionCount] {
 		if current.codebook > 0 && current.codebook < reservedCodebook && !p.hasFailed() {
 			p.skipCodewords(spectrumCodebooks[current.codebook], current.countCodewords())
 		}
@@ -182,14 +187,14 @@ func (p *frameParser) skipChannel(info *windowInfo) {
 
 func (s section) countCodewords() int {
 	if s.codebook < firstPairCodebook {
-		return s.coefficientCount / 4
+		return int(s.coefficientCount / 4)
 	}
-	return s.coefficientCount / 2
+	return int(s.coefficientCount / 2)
 }
 
 func (p *frameParser) readSections(info *windowInfo) {
 	offsets, lengthBits := p.bands.long, 5
-	if p.sections = p.sections[:0]; info.isShort {
+	if p.sectionCount = 0; info.isShort {
 		offsets, lengthBits = p.bands.short, 3
 	}
 	p.failIf(info.bandCount >= len(offsets))
@@ -201,25 +206,26 @@ func (p *frameParser) readSections(info *windowInfo) {
 			}
 			if p.failIf(book == reservedCodebook || end > info.bandCount); p.hasFailed() {
 				return
+			} else if end > start {
+				p.sections[p.sectionCount] = section{uint16(book), uint16(end - start), uint16(windowCount * (offsets[end] - offsets[start]))}
+				p.sectionCount, start = p.sectionCount+1, end
 			}
-			p.sections, start = append(p.sections, section{book, end - start, windowCount * (offsets[end] - offsets[start])}), end
 		}
 	}
 }
 
 func (p *frameParser) skipScaleFactors() {
 	const firstNoiseBits = 9
-	hasNoise := false
-	for _, current := range p.sections {
-		count := current.bandCount
-		if current.codebook == noiseCodebook && count > 0 && !hasNoise {
-			p.skipBits(firstNoiseBits)
-			count, hasNoise = count-1, true
-		}
-		if current.codebook > 0 {
+	count, hasNoise := 0, false
+	for _, current := range p.sections[:p.sectionCount] {
+		if current.codebook == noiseCodebook && !hasNoise {
 			p.skipCodewords(scaleFactorCodebook, count)
+			p.skipBits(firstNoiseBits)
+			count, hasNoise = -1, true
 		}
+		count += int(current.bandCount * min(current.codebook, 1))
 	}
+	p.skipCodewords(scaleFactorCodebook, count)
 }
 
 // skipNoiseShaping skips a tns_data.
@@ -240,25 +246,32 @@ func (p *frameParser) skipNoiseShaping(isShort bool) {
 }
 
 func (p *frameParser) skipCodewords(book *codebook, count int) {
-	const maxEscapePrefixBits, minEscapeBits = 8, 4
 	data, position := p.data, p.position
-	for count > 0 {
-		// One load serves several codewords.
-		var entry codeword
-		window, lastPosition := peekBits(data, position), position+57-book.maxBitCount
-		for ; count > 0 && position <= lastPosition && entry>>escapeCountShift == 0; count-- {
-			if entry = book.short[window>>(64-shortBitCount)]; entry == 0 {
-				entry = book.long[^window>>(64-book.maxBitCount)]
-			}
-			bitCount := entry & (1<<escapeCountShift - 1)
-			window, position = window<<bitCount, position+int(bitCount)
+	for window := peekBits(data, position); count > 0; {
+		run := book.runs[window>>(64-runBitCount)]
+		skippedCount := min(run.countCodewords(), count)
+		if skippedCount == 0 {
+			position = book.skipCodeword(data, position)
+			window, count = peekBits(data, position), count-1
+			continue
 		}
-		for range entry >> escapeCountShift {
-			prefixBits := bits.LeadingZeros64(^peekBits(data, position))
-			if position += 2*prefixBits + 1 + minEscapeBits; prefixBits > maxEscapePrefixBits {
-				position += 8 * len(data)
-			}
-		}
+		// This load does not depend on run, so the processor overlaps the two.
+		bitCount := run.countBits(skippedCount)
+		window, position, count = peekBits(data, position)<<bitCount, position+bitCount, count-skippedCount
 	}
 	p.position = position
+}
+
+// skipCodeword returns the position after one codeword and its escape sequences.
+func (b *codebook) skipCodeword(data []byte, position int) int {
+	const maxEscapePrefixBits, minEscapeBits = 8, 4
+	entry := b.findCodeword(peekBits(data, position))
+	position += entry.countBits()
+	for range entry >> escapeCountShift {
+		prefixBits := bits.LeadingZeros64(^peekBits(data, position))
+		if position += 2*prefixBits + 1 + minEscapeBits; prefixBits > maxEscapePrefixBits {
+			position += 8 * len(data)
+		}
+	}
+	return position
 }

@@ -13,6 +13,8 @@ type codebook struct {
 	// long holds those codewords, by the complement of the next maxBitCount bits.
 	long        []codeword
 	maxBitCount int
+	// runs is indexed by the next runBitCount bits.
+	runs [1 << runBitCount]codewordRun
 }
 
 // codeword has the number of escape sequences in its two high bits, and its length with its sign bits in the others.
@@ -20,11 +22,50 @@ type codeword uint8
 
 const escapeCountShift, shortBitCount = 6, 9
 
+func (c codeword) countBits() int { return int(c & (1<<escapeCountShift - 1)) }
+
+// codewordRun describes consecutive codewords without escape sequences. Its lowest
+// hexadecimal digit is their number, and digit n is the total length of the first n.
+type codewordRun uint32
+
+const runBitCount, maxRunLength = 10, 7
+
+func (r codewordRun) countCodewords() int { return int(r & 15) }
+
+func (r codewordRun) countBits(codewordCount int) int { return int(r >> (4 * codewordCount & 31) & 15) }
+
+// findCodeword returns the codeword in the highest bits of window.
+func (b *codebook) findCodeword(window uint64) codeword {
+	if entry := b.short[window>>(64-shortBitCount)]; entry != 0 {
+		return entry
+	}
+	return b.long[^window>>(64-b.maxBitCount)]
+}
+
+// findRun returns the codewords that lie within the runBitCount bits of prefix, except for the sign bits of the last.
+// codeBitCounts holds, for each such prefix, the length of its first codeword without sign bits.
+func (b *codebook) findRun(prefix int, codeBitCounts []int) (run codewordRun) {
+	for bitCount := 0; run.countCodewords() < maxRunLength; {
+		rest := prefix << bitCount & (1<<runBitCount - 1)
+		entry := b.findCodeword(uint64(rest) << (64 - runBitCount))
+		if rest >= len(codeBitCounts) || bitCount+codeBitCounts[rest] > runBitCount || entry>>escapeCountShift > 0 {
+			break
+		}
+		bitCount += entry.countBits()
+		run += 1 + codewordRun(bitCount)<<(4*(run.countCodewords()+1))
+	}
+	return run
+}
+
 // newCodebook takes the number of codewords of each length from 1 on. Shorter codewords have lower values.
 // suffixes is empty, or has one hexadecimal digit for each codeword: its sign bits, plus 5 for each escape sequence.
 func newCodebook(countsByLength []int, suffixes string) *codebook {
 	book, shortCount := &codebook{maxBitCount: len(countsByLength)}, 0
+	var codeBitCounts []int
 	for lengthIndex, count := range countsByLength {
+		if lengthIndex < runBitCount {
+			codeBitCounts = append(codeBitCounts, slices.Repeat([]int{lengthIndex + 1}, count<<(runBitCount-lengthIndex-1))...)
+		}
 		for range count {
 			var suffix uint64
 			if suffixes != "" {
@@ -40,6 +81,9 @@ func newCodebook(countsByLength []int, suffixes string) *codebook {
 		}
 	}
 	slices.Reverse(book.long)
+	for prefix := range book.runs {
+		book.runs[prefix] = book.findRun(prefix, codeBitCounts)
+	}
 	return book
 }
 
