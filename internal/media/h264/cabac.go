@@ -71,25 +71,47 @@ var statesAfterLPS = [63]uint8{
 
 // arithmeticDecoder implements section 9.3.3.2. It reads zeros past the end of data.
 type arithmeticDecoder struct {
-	// data has refillBytes zero bytes of spare capacity, and readOffset is that of its first byte that is not in offsetBits.
+	// data has refillBytes zero bytes of spare capacity, and readOffset is that of its first byte that is not in the interval.
 	data       []byte
 	readOffset int
-	// offsetBits is codIOffset, followed by the next spareBits of data, at least 8.
-	codeRange, offsetBits uint64
-	spareBits             int
+	interval
 	// contexts holds 2*pStateIdx + valMPS.
 	contexts [contextCount]uint8
 }
 
-const refillBytes = 4
+// interval is passed by value in the loops over coefficients, so that it stays in registers.
+type interval struct {
+	// codeRange is codIRange and offsetBits codIOffset, both shifted by intervalShift.
+	codeRange, offsetBits uint64
+	// spareBits is the number of bits of data that follow codIOffset in offsetBits.
+	spareBits int
+}
 
-// nextContexts holds the successors of each element of arithmeticDecoder.contexts, after the most and the least probable bin.
-var nextContexts = func() (table [256][2]uint8) {
+const (
+	refillBytes = 4
+	// intervalShift leaves room for the tenth bit of codIOffset in the bypass process, and for a sign.
+	intervalShift = 53
+	// A bin takes at most 7 bits, so minSpareBits suffice for two.
+	minSpareBits = 16
+)
+
+// transition describes one value of an element of arithmeticDecoder.contexts.
+type transition struct {
+	// lpsRanges is a row of that table, shifted by intervalShift.
+	lpsRanges [4]uint64
+	// next holds the successors after the most and the least probable bin.
+	next [2]uint8
+}
+
+var transitions = func() (table [256]transition) {
 	for context := range uint8(2 * len(lpsRanges)) {
-		state, mostProbable := context/2, context%2
-		table[context] = [2]uint8{2*min(state+1, uint8(len(lpsRanges)-1)) + mostProbable, 2*statesAfterLPS[state] + mostProbable}
+		state, mostProbable, entry := context/2, context%2, &table[context]
+		entry.next = [2]uint8{2*min(state+1, uint8(len(lpsRanges)-1)) + mostProbable, 2*statesAfterLPS[state] + mostProbable}
 		if state == 0 {
-			table[context][1] ^= 1
+			entry.next[1] ^= 1
+		}
+		for index, lpsRange := range lpsRanges[state] {
+			entry.lpsRanges[index] = uint64(lpsRange) << intervalShift
 		}
 	}
 	return table
@@ -108,55 +130,60 @@ func newArithmeticDecoder(data []byte, sliceQP int) *arithmeticDecoder {
 }
 
 func (d *arithmeticDecoder) startAt(byteOffset int) {
-	d.readOffset, d.codeRange, d.offsetBits, d.spareBits = byteOffset, 510, 0, 0
-	d.shiftBits(9)
+	d.readOffset = byteOffset
+	d.interval = d.refillBits(interval{codeRange: 510 << intervalShift, spareBits: -9})
 }
 
 func (d *arithmeticDecoder) getBitOffset() int { return 8*d.readOffset - d.spareBits }
 
 // isOutOfRange reports whether codIOffset is at least codIRange.
-func (d *arithmeticDecoder) isOutOfRange() bool { return d.offsetBits >= d.codeRange<<(d.spareBits&63) }
+func (i interval) isOutOfRange() bool { return i.offsetBits >= i.codeRange }
 
-// shiftBits reads at most 9 bits.
-func (d *arithmeticDecoder) shiftBits(count int) {
-	if d.spareBits -= count; d.spareBits < 8 {
-		d.offsetBits = d.offsetBits<<(8*refillBytes) |
-			uint64(binary.BigEndian.Uint32(d.data[min(d.readOffset, len(d.data)):][:refillBytes]))
-		d.readOffset, d.spareBits = d.readOffset+refillBytes, d.spareBits+8*refillBytes
+// refillBits returns i with at least minSpareBits.
+func (d *arithmeticDecoder) refillBits(i interval) interval {
+	if i.spareBits < minSpareBits {
+		next := binary.BigEndian.Uint32(d.data[min(d.readOffset, len(d.data)):][:refillBytes])
+		i.offsetBits |= uint64(next) << ((intervalShift - 8*refillBytes - i.spareBits) & 63)
+		d.readOffset += refillBytes
+		i.spareBits += 8 * refillBytes
 	}
+	return i
 }
 
-// decodeBin returns 0 or 1. It has no branch on the bin, which is unpredictable.
+// selectPart returns the part of i that holds codIOffset, and the bin. It has no branch on the bin, which is unpredictable.
+func (i interval) selectPart(context *uint8) (_ interval, bin uint8) {
+	entry := &transitions[*context]
+	lpsRange := entry.lpsRanges[i.codeRange>>(intervalShift+6)&3]
+	i.codeRange -= lpsRange
+	isLPS := (i.codeRange - 1 - i.offsetBits) >> 63
+	bin, *context = *context&1^uint8(isLPS), entry.next[isLPS]
+	i.offsetBits -= i.codeRange & -isLPS
+	i.codeRange ^= (i.codeRange ^ lpsRange) & -isLPS
+	return i, bin
+}
+
+func (i interval) renormalize() interval {
+	count := (intervalShift + 9 - bits.Len64(i.codeRange|1)) & 63
+	return interval{i.codeRange << count, i.offsetBits << count, i.spareBits - count}
+}
+
+func (i interval) decodeBypass() (_ interval, isSet bool) {
+	isClear := uint64(int64(2*i.offsetBits-i.codeRange) >> 63)
+	return interval{i.codeRange, 2*i.offsetBits - i.codeRange&^isClear, i.spareBits - 1}, isClear == 0
+}
+
+// decodeBin returns 0 or 1.
 func (d *arithmeticDecoder) decodeBin(contextIndex int) int {
-	context := d.contexts[contextIndex]
-	lpsRange := uint64(lpsRanges[context/2][d.codeRange>>6&3])
-	codeRange := d.codeRange - lpsRange
-	scaledRange := codeRange << (d.spareBits & 63)
-	isLPS := (scaledRange - 1 - d.offsetBits) >> 63
-	d.offsetBits -= scaledRange & -isLPS
-	codeRange ^= (codeRange ^ lpsRange) & -isLPS
-	d.contexts[contextIndex] = nextContexts[context][isLPS]
-	count := 9 - bits.Len32(uint32(codeRange))
-	d.codeRange = codeRange << (count & 63)
-	d.shiftBits(count)
-	return int(uint64(context)&1 ^ isLPS)
-}
-
-func (d *arithmeticDecoder) decodeBypass() bool {
-	d.shiftBits(1)
-	scaledRange := d.codeRange << (d.spareBits & 63)
-	isSet := (scaledRange - 1 - d.offsetBits) >> 63
-	d.offsetBits -= scaledRange & -isSet
-	return isSet == 1
+	part, bin := d.selectPart(&d.contexts[contextIndex])
+	d.interval = d.refillBits(part.renormalize())
+	return int(bin)
 }
 
 // decodeTerminate ends the decoding if it returns true.
 func (d *arithmeticDecoder) decodeTerminate() bool {
-	if d.codeRange -= 2; d.isOutOfRange() {
+	if d.codeRange -= 2 << intervalShift; d.isOutOfRange() {
 		return true
-	} else if d.codeRange < 256 {
-		d.codeRange <<= 1
-		d.shiftBits(1)
 	}
+	d.interval = d.refillBits(d.renormalize())
 	return false
 }

@@ -40,9 +40,11 @@ type macroblock struct {
 type blockGrid [4][4]uint8
 
 func (g *blockGrid) fillSquare(x, y, size int, value uint8) {
-	for row := range size {
-		for column := range size {
-			g[y+row][x+column] = value
+	if g[y&3][x&3] = value; size > 1 {
+		for row := range size {
+			for column := range size {
+				g[(y+row)&3][(x+column)&3] = value
+			}
 		}
 	}
 }
@@ -55,7 +57,7 @@ func (g *blockGrid) findNeighbors(left, above *blockGrid, x, y int) (leftValue, 
 	if y > 0 {
 		above = g
 	}
-	return left[y][(x+3)%4], above[(y+3)%4][x]
+	return left[y&3][(x+3)&3], above[(y+3)&3][x&3]
 }
 
 // unavailable stands for a macroblock outside the picture.
@@ -78,6 +80,9 @@ type intraParser struct {
 
 // checkMacroblocks reports whether the first maxBytes of a frame of width by height macroblocks are valid.
 func (p *intraParser) checkMacroblocks(width, height, maxBytes int) bool {
+	if p.isOutOfRange() {
+		return false
+	}
 	ring := make([]macroblock, width+1)
 	for index := range width * height {
 		p.left, p.above, p.current = p.current, &ring[(index+1)%len(ring)], &ring[index%len(ring)]

@@ -1,16 +1,36 @@
 package h264
 
 // blockCategory holds the first ctxIdx of the syntax elements of one ctxBlockCat, from tables 9-34 and 9-40 of ITU-T H.264.
-type blockCategory struct{ coefficientCount, codedContext, significantContext, lastContext, levelContext int }
+type blockCategory struct {
+	codedContext, levelContext int
+	// mapContexts has an element for each coefficient but the last.
+	mapContexts []mapContexts
+}
+
+// mapContexts holds the ctxIdx of significant_coeff_flag and last_significant_coeff_flag.
+type mapContexts struct{ significant, last uint16 }
 
 var (
-	lumaDC   = blockCategory{16, 85, 105, 166, 227}
-	lumaAC   = blockCategory{15, 89, 120, 181, 237}
-	luma4x4  = blockCategory{16, 93, 134, 195, 247}
-	chromaDC = blockCategory{4, 97, 149, 210, 257}
-	chromaAC = blockCategory{15, 101, 152, 213, 266}
-	luma8x8  = blockCategory{64, 0, 402, 417, 426}
+	lumaDC   = newBlockCategory(16, 85, 105, 166, 227)
+	lumaAC   = newBlockCategory(15, 89, 120, 181, 237)
+	luma4x4  = newBlockCategory(16, 93, 134, 195, 247)
+	chromaDC = newBlockCategory(4, 97, 149, 210, 257)
+	chromaAC = newBlockCategory(15, 101, 152, 213, 266)
+	luma8x8  = newBlockCategory(64, 0, 402, 417, 426)
 )
+
+func newBlockCategory(coefficientCount, codedContext, significantContext, lastContext, levelContext int) blockCategory {
+	category := blockCategory{codedContext: codedContext, levelContext: levelContext}
+	for index := range coefficientCount - 1 {
+		significantOffset, lastOffset := index, index
+		if coefficientCount > len(significantOffsets8x8) {
+			significantOffset, lastOffset = significantOffsets8x8[index], lastOffsets8x8[index]
+		}
+		category.mapContexts = append(category.mapContexts,
+			mapContexts{uint16(significantContext + significantOffset), uint16(lastContext + lastOffset)})
+	}
+	return category
+}
 
 // The ctxIdxInc of each coefficient of an 8x8 block in a frame, from table 9-43.
 var (
@@ -69,42 +89,51 @@ func (p *intraParser) parseBlock(category *blockCategory, left, above uint8) uin
 
 // parseSignificanceMap returns the number of nonzero coefficients.
 func (p *intraParser) parseSignificanceMap(category *blockCategory) (count int) {
-	for index := range category.coefficientCount - 1 {
-		significantOffset, lastOffset := index, index
-		if category == &luma8x8 {
-			significantOffset, lastOffset = significantOffsets8x8[index], lastOffsets8x8[index]
+	d := p.arithmeticDecoder
+	current, bin := d.interval, uint8(0)
+	for _, contexts := range category.mapContexts {
+		current, bin = current.selectPart(&d.contexts[contexts.significant])
+		if current = d.refillBits(current.renormalize()); bin == 0 {
+			continue
 		}
-		if p.decodeBin(category.significantContext+significantOffset) == 1 {
-			if count++; p.decodeBin(category.lastContext+lastOffset) == 1 {
-				return count
-			}
+		current, bin = current.selectPart(&d.contexts[contexts.last])
+		if current = d.refillBits(current.renormalize()); bin == 1 {
+			break
 		}
+		count++
 	}
+	d.interval = current
 	return count + 1
 }
 
 func (p *intraParser) parseCoefficients(category *blockCategory) {
 	const maxUnaryLevel, maxSuffixBits = 15, 16
-	oneCount, greaterCount := 0, 0
-	for range p.parseSignificanceMap(category) {
-		level, offset := 1, min(1+oneCount, 4)
-		if greaterCount > 0 {
-			offset = 0
-		}
-		for ; level < maxUnaryLevel && p.decodeBin(category.levelContext+offset) == 1; level++ {
-			offset = 5 + min(greaterCount, 4)
-		}
-		if level == 1 {
-			oneCount++
+	d, count := p.arithmeticDecoder, p.parseSignificanceMap(category)
+	current, bin, isSet := d.interval, uint8(0), false
+	contexts, firstOffset, laterOffset := d.contexts[category.levelContext:][:10], 1, 5
+	for range count {
+		current, bin = current.selectPart(&contexts[firstOffset])
+		if current = current.renormalize(); bin == 0 {
+			firstOffset = min(2*firstOffset, firstOffset+1, 4)
 		} else {
-			greaterCount++
+			level := 1
+			for ; bin == 1 && level < maxUnaryLevel-1; level++ {
+				current, bin = d.refillBits(current).selectPart(&contexts[laterOffset])
+				current = current.renormalize()
+			}
+			firstOffset, laterOffset = 0, min(laterOffset+1, 9)
+			suffixBits := 0
+			for ; bin == 1 && suffixBits < maxSuffixBits; suffixBits++ {
+				if current, isSet = d.refillBits(current).decodeBypass(); !isSet {
+					break
+				}
+			}
+			for range suffixBits {
+				current, _ = d.refillBits(current).decodeBypass()
+			}
 		}
-		suffixBits := 0
-		for level == maxUnaryLevel && suffixBits < maxSuffixBits && p.decodeBypass() {
-			suffixBits++
-		}
-		for range suffixBits + 1 { // The sign follows the suffix.
-			p.decodeBypass()
-		}
+		current, _ = current.decodeBypass() // The sign.
+		current = d.refillBits(current)
 	}
+	d.interval = current
 }

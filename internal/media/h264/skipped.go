@@ -28,7 +28,7 @@ func BuildSkippedSlice(macroblockCount int) []byte {
 			shrinkRange(2) // end_of_slice_flag
 		}
 		shrinkRange(lpsRanges[context/2][codeRange>>6&3])
-		context = nextContexts[context][0]
+		context = transitions[context].next[0]
 	}
 	writer.Write((codeRange-2)|1, rangeBitCount) // The last bit is also rbsp_stop_one_bit.
 	writer.StuffByteWithZeros()
