@@ -38,38 +38,48 @@ type Policy struct {
 func Run[Result any](
 	ctx context.Context, policy *Policy, expected time.Duration, attempt func(ctx context.Context, isHedge bool) (Result, error),
 ) (Result, error) {
-	type outcome struct {
-		result Result
-		err    error
-	}
-	var attempts sync.WaitGroup
-	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan outcome, 1+maxHedgeCount)
-	startAttempt := func(isHedge bool) {
-		attempts.Go(func() {
-			if result, err := attempt(ctx, isHedge); err == nil || !isHedge {
-				outcomes <- outcome{result, err}
-			}
-		})
-	}
+	var (
+		// mutex guards the next three variables.
+		mutex      sync.Mutex
+		timer      *time.Timer
+		hedgeCount int
+		isDecided  bool
+
+		hedges    sync.WaitGroup
+		result    Result
+		resultErr error
+	)
 	startTime := time.Now()
-	startAttempt(false)
-	for hedgeCount := 0; ; {
-		select {
-		case first := <-outcomes:
-			if first.err == nil {
-				policy.RecordSuccess(time.Since(startTime), expected)
-			}
-			return first.result, first.err
-		case <-time.After(policy.ComputeDelay(expected)):
-			if hedgeCount < maxHedgeCount && policy.TakeCredit(1) > 0 {
-				hedgeCount++
-				startAttempt(true)
-			}
+	runAttempt := func(isHedge bool) {
+		attempted, err := attempt(ctx, isHedge)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isDecided || isHedge && err != nil {
+			return
+		} else if result, resultErr, isDecided = attempted, err, true; err == nil {
+			policy.RecordSuccess(time.Since(startTime), expected)
 		}
+		timer.Stop()
+		cancel()
 	}
+	mutex.Lock()
+	timer = time.AfterFunc(policy.ComputeDelay(expected), func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isDecided || hedgeCount == maxHedgeCount {
+			return
+		} else if policy.TakeCredit(1) > 0 {
+			hedgeCount++
+			hedges.Go(func() { runAttempt(true) })
+		}
+		timer.Reset(policy.ComputeDelay(expected))
+	})
+	mutex.Unlock()
+	runAttempt(false) // A goroutine of its own would cost two switches and the growth of a stack.
+	hedges.Wait()
+	return result, resultErr
 }
 
 // ComputeDelay returns the time after which a request of the expected duration is hedged.

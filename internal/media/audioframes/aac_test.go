@@ -3,6 +3,7 @@ package audioframes
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os/exec"
 	"strings"
 	"testing"
@@ -56,6 +57,21 @@ func TestLayoutFollowsDataElements(t *testing.T) {
 		require.EqualValues(t, 2, ParseLayout(append([]byte(prefix), BuildSilentFrame(2)...), 48000).FindChannelConfiguration())
 	}
 	require.Empty(t, ParseLayout(make([]byte, 300), 48000))
+}
+
+func TestRunsEndWhereSingleCodewordsDo(t *testing.T) {
+	data, random := make([]byte, 64), rand.NewChaCha8([32]byte{})
+	for number, book := range append([]*codebook{scaleFactorCodebook}, spectrumCodebooks[1:]...) {
+		for range 500 {
+			_, _ = random.Read(data)
+			for count, expected := 0, 0; expected <= 8*len(data); count, expected = count+1, book.skipCodeword(data, expected) {
+				parser := frameParser{data: data}
+				if parser.skipCodewords(book, count); parser.position != expected {
+					require.Equal(t, expected, parser.position, "codebook %d, %d codewords of %x", number, count, data)
+				}
+			}
+		}
+	}
 }
 
 func FuzzParseLayout(f *testing.F) {

@@ -72,14 +72,13 @@ func (s Stream) ReadUncorrected(first, last int64) (frames []Frame, err error) {
 				container.ErrUnsupported, first, last, container.MaxRangeBytes)
 		}
 	}
-	packets, frames := make([]byte, 0, totalBytes), make([]Frame, 0, len(excerpt.Samples))
+	packets, frames := make([]byte, totalBytes), make([]Frame, 0, len(excerpt.Samples))
+	if err := reader.CopySamples(packets, excerpt.Samples); err != nil {
+		return nil, err
+	}
 	for _, sample := range excerpt.Samples {
-		packet, err := reader.CopyRangeInto(packets, sample.Offset, sample.Size)
-		if err != nil {
-			return nil, err
-		}
-		packets = packet[len(packet):]
-		payloads, err := s.Index.SplitFrames(slices.Clip(packet))
+		payloads, err := s.Index.SplitFrames(slices.Clip(packets[:sample.Size]))
+		packets = packets[sample.Size:]
 		if err != nil {
 			return nil, err
 		}

@@ -91,19 +91,32 @@ func (r *Reader) checkRange(offset, size int64) error {
 
 // CopyRange returns size bytes at offset in new memory. It bypasses the buffer, so it suits packets that lie far apart.
 func (r *Reader) CopyRange(offset, size int64) ([]byte, error) {
-	return r.CopyRangeInto(nil, offset, size)
-}
-
-// CopyRangeInto is CopyRange into the capacity of buffer, if that suffices.
-func (r *Reader) CopyRangeInto(buffer []byte, offset, size int64) ([]byte, error) {
 	if err := r.checkRange(offset, size); err != nil {
 		return nil, err
 	}
-	data := slices.Grow(buffer[:0], int(size))[:size]
+	data := make([]byte, size)
 	if count, err := r.source.ReadAt(data, offset); count < len(data) {
 		return nil, err
 	}
 	return data, nil
+}
+
+// CopySamples fills buffer with the bytes of samples, which has their total size. It reads adjacent ones together.
+func (r *Reader) CopySamples(buffer []byte, samples []Sample) error {
+	var size int64
+	for index, sample := range samples {
+		if err := r.checkRange(sample.Offset, sample.Size); err != nil {
+			return err
+		}
+		end := sample.Offset + sample.Size
+		if size += sample.Size; index+1 < len(samples) && samples[index+1].Offset == end {
+			continue
+		} else if count, err := r.source.ReadAt(buffer[:size], end-size); int64(count) < size {
+			return err
+		}
+		buffer, size = buffer[size:], 0
+	}
+	return nil
 }
 
 // ReadRange returns size bytes at offset. They are valid until the next read.

@@ -2,6 +2,7 @@ package container
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,25 @@ func TestReadAheadIntoAMissingChunkIsNotRepeated(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, 1, damaged.failureCount)
+}
+
+type countingSource struct {
+	io.ReaderAt
+	readCount int
+}
+
+func (s *countingSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	s.readCount++
+	return s.ReaderAt.ReadAt(buffer, offset)
+}
+
+func TestAdjacentSamplesTakeOneRead(t *testing.T) {
+	counting, buffer := &countingSource{ReaderAt: strings.NewReader("abcdefgh")}, make([]byte, 7)
+	reader := NewReader(io.NewSectionReader(counting, 0, 8))
+	samples := []Sample{{Offset: 5, Size: 1}, {Offset: 6}, {Offset: 6, Size: 2}, {Offset: 0, Size: 3}, {Offset: 2, Size: 1}}
+	require.NoError(t, reader.CopySamples(buffer, samples))
+	require.Equal(t, "fghabcc", string(buffer))
+	require.Equal(t, 3, counting.readCount)
+	err := reader.CopySamples(buffer, []Sample{{Offset: 5, Size: 2}, {Offset: 7, Size: 2}})
+	require.Equal(t, problem.SourceDamaged, problem.GetCode(err))
 }

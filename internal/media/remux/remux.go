@@ -100,12 +100,12 @@ func (s *Source) readFrames(samples []container.Sample) ([][][]byte, error) {
 	headerBytes := fragment.CountHeaderBytes(len(samples))
 	*memory = bufferpool.Get(headerBytes + int(totalBytes))
 	buffer, frames := (*memory)[headerBytes:], make([][][]byte, len(samples))
+	err := container.NewReader(s.Content).CopySamples(buffer, samples)
+	if err != nil {
+		return nil, err
+	}
 	for index, sample := range samples {
-		count, err := s.Content.ReadAt(buffer[:sample.Size], sample.Offset)
-		if int64(count) == sample.Size {
-			frames[index], err = s.Index.SplitFrames(buffer[:sample.Size])
-		}
-		if err != nil {
+		if frames[index], err = s.Index.SplitFrames(buffer[:sample.Size]); err != nil {
 			return nil, err
 		}
 		buffer = buffer[sample.Size:]

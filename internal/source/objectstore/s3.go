@@ -100,8 +100,11 @@ func countRanges(ctx context.Context, byteCount int) int {
 }
 
 func (s *s3Store) ReadRange(ctx context.Context, object Object, buffer []byte, offset int64) error {
-	var requests errgroup.Group
 	count := countRanges(ctx, len(buffer))
+	if count == 1 {
+		return s.fetchRange(ctx, object, buffer, offset)
+	}
+	var requests errgroup.Group
 	for index := range count {
 		start, end := len(buffer)*index/count, len(buffer)*(index+1)/count
 		requests.Go(func() error { return s.fetchRange(ctx, object, buffer[start:end], offset+int64(start)) })

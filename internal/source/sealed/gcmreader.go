@@ -68,7 +68,10 @@ func (r *GCMReader) readBlocks(
 	}
 	chunkSlices, sliceIndex := chunk.listSlices(), blocks.Start/chunk.computeSliceBytes()
 	slice, chunkID := chunkSlices[sliceIndex], chunkSlices[0].computeID()
-	id, within := slice.computeID(), source.Range{Start: blocks.Start - slice.Start, End: blocks.End - slice.Start}
+	id, within := chunkID, source.Range{Start: blocks.Start - slice.Start, End: blocks.End - slice.Start}
+	if sliceIndex > 0 {
+		id = slice.computeID()
+	}
 	readArchive := sync.OnceValues(func() ([]byte, error) {
 		object := objectstore.Object{Name: chunk.Name} // The digests bind these bytes, whatever the ETag is now.
 		return objectstore.ReadBytes(ctx, r.holder.store, object, chunk.computeHeaderBytes()+blocks.Start, blocks.Length())
@@ -80,7 +83,7 @@ func (r *GCMReader) readBlocks(
 		PrefersFewRequests: source.PrefersFewRequests(ctx),
 	}
 	prefersPeer := mayUsePeer && source.IsDeferrable(ctx)
-	if !prefersPeer && (!isOwner || !options.ShouldKeep) {
+	if _, hasDigests := r.chunks.GetEntryQuietly(chunkID); !hasDigests && !prefersPeer && (!isOwner || !options.ShouldKeep) {
 		go func() { _, _ = readArchive() }()
 	}
 	authentic, err := r.chunks.Get(ctx, chunkID, otter.LoaderFunc[SliceID, authenticChunk](

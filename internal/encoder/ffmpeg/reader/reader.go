@@ -66,7 +66,7 @@ func Open(ctx context.Context, job encoder.Job, data TitleData, logger *slog.Log
 		Data: data, Source: program, Outliers: outliers, flvFile: flvFile,
 		OpenSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		LoadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
-		Logger:     logger.With("title", job.Title.ID, "track", job.Track),
+		Logger:     logger.With("title", job.Title.ID, "track", job.Track.String()),
 	}
 }
 

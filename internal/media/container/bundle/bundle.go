@@ -102,8 +102,10 @@ func Unpack(bundle []byte) (map[uint32][]byte, error) {
 	if len(bundle) == 0 || bundle[0] != format {
 		return nil, errMalformed
 	}
-	input := decoder{rest: bundle[1:]}
-	directory, raw, order, gaps := input.readColumn(), input.readBlock(), input.readColumn(), input.readColumn()
+	input := decoders.Get().(*decoder)
+	defer decoders.Put(input)
+	input.rest, input.hasFailed, input.values = bundle[1:], false, input.values[:0]
+	directory, raw, order, gaps := input.readColumn(), input.readBlock(nil), input.readColumn(), input.readColumn()
 	unpacked, tables := map[uint32][]byte{}, make([]table, len(directory)/2)
 	for index := range tables {
 		samples, rawBytes := table{nil, input.readColumn(), input.readColumn(), input.readColumn()}, directory[2*index+1]
@@ -111,7 +113,7 @@ func Unpack(bundle []byte) (map[uint32][]byte, error) {
 		if len(samples.timeSteps) != count || len(samples.durationSteps) != count || rawBytes < 0 || rawBytes > int64(len(raw)) {
 			return nil, errMalformed
 		}
-		samples.offsets = make([]int64, 0, count)
+		samples.offsets = input.allocateColumn(count)[:0]
 		tables[index], unpacked[uint32(directory[2*index])], raw = samples, raw[:rawBytes:rawBytes], raw[rawBytes:]
 	}
 	if input.hasFailed || len(gaps) != len(order) {

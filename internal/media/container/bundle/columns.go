@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -49,6 +50,22 @@ func appendColumn(encoded []byte, values []int64) []byte {
 type decoder struct {
 	rest      []byte
 	hasFailed bool
+	// values holds the latest columns, and plane the latest of their blocks.
+	values []int64
+	plane  []byte
+}
+
+// decoders recycles that memory, which is ten times the size of the pages.
+var decoders = sync.Pool{New: func() any { return &decoder{} }}
+
+// allocateColumn returns count arbitrary values, which are valid until d returns to decoders.
+func (d *decoder) allocateColumn(count int) []int64 {
+	if count > cap(d.values)-len(d.values) {
+		d.values = make([]int64, 0, max(count, 2*cap(d.values)))
+	}
+	start := len(d.values)
+	d.values = d.values[:start+count]
+	return slices.Clip(d.values[start:])
 }
 
 func (d *decoder) readInteger() int64 {
@@ -60,12 +77,13 @@ func (d *decoder) readInteger() int64 {
 	return value
 }
 
-func (d *decoder) readBlock() []byte {
+// readBlock returns its result in buffer, if that suffices.
+func (d *decoder) readBlock(buffer []byte) []byte {
 	length := d.readInteger()
 	if d.hasFailed = d.hasFailed || length < 0 || length > int64(len(d.rest)); d.hasFailed {
 		return nil
 	}
-	data, err := decompressor.DecodeAll(d.rest[:length], nil)
+	data, err := decompressor.DecodeAll(d.rest[:length], buffer[:0])
 	d.rest, d.hasFailed = d.rest[length:], err != nil
 	return data
 }
@@ -77,13 +95,17 @@ func (d *decoder) readColumn() (values []int64) {
 	}
 	first, minimum, planeCount := d.readInteger(), d.readInteger(), d.readInteger()
 	for shift := int64(0); shift == 0 || shift < 8*planeCount; shift += 8 {
-		plane := d.readBlock()
-		if d.hasFailed = d.hasFailed || int64(len(plane)) != count; d.hasFailed {
+		d.plane = d.readBlock(d.plane)
+		if d.hasFailed = d.hasFailed || int64(len(d.plane)) != count; d.hasFailed {
 			return nil
 		} else if shift == 0 {
-			values = slices.Repeat([]int64{minimum}, len(plane))
+			values = d.allocateColumn(len(d.plane))
+			for index, digit := range d.plane {
+				values[index] = minimum + int64(digit)
+			}
+			continue
 		}
-		for index, digit := range plane {
+		for index, digit := range d.plane {
 			values[index] += int64(digit) << shift
 		}
 	}

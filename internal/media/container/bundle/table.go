@@ -41,9 +41,8 @@ func (t *table) encode() []byte {
 	const usualSampleBytes = 8
 	page, end := make([]byte, 0, usualSampleBytes*len(t.offsets)), int64(0)
 	for index, offset := range t.offsets {
-		for _, value := range [...]int64{offset - end, t.sizes[index], t.timeSteps[index], t.durationSteps[index]} {
-			page = binary.AppendVarint(page, value)
-		}
+		page = binary.AppendVarint(binary.AppendVarint(page, offset-end), t.sizes[index])
+		page = binary.AppendVarint(binary.AppendVarint(page, t.timeSteps[index]), t.durationSteps[index])
 		end = t.getEnd(index)
 	}
 	return page
