@@ -15,7 +15,8 @@ import (
 func TestStartTimesKeepEveryElement(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		low := rapid.Int64Range(1, 1<<40).Draw(t, "low")
-		intervals := rapid.SliceOfN(rapid.Int64Range(low, low+rapid.Int64Range(0, 1<<40).Draw(t, "spread")), 1, 300).Draw(t, "intervals")
+		high := low + rapid.Int64Range(0, 1<<40).Draw(t, "spread")
+		intervals := rapid.SliceOfN(rapid.Int64Range(low, high), 1, 300).Draw(t, "intervals")
 		var starts []time.Duration
 		var end, longest time.Duration
 		for _, microseconds := range intervals {
@@ -44,7 +45,8 @@ func newFilmManifest(duration time.Duration, gopSpread int) *Manifest {
 		manifest.SourceCosts = manifest.SourceCosts.Append(SourceCost{Bytes: random.Int64N(TypicalSourceBytes)})
 	}
 	for page := range uint32(duration / (2 * time.Minute)) {
-		manifest.PageBundles, manifest.PageDigests = append(manifest.PageBundles, FirstBundleIndex|page), append(manifest.PageDigests, "8 bytes\n"...)
+		manifest.PageBundles = append(manifest.PageBundles, FirstBundleIndex|page)
+		manifest.PageDigests = append(manifest.PageDigests, "8 bytes\n"...)
 	}
 	audio, initSegment := NewTrack(KindAudio, 0), make([]byte, 700)
 	for _, track := range []Track{Track360p, Track720p, Track1080p, audio} {

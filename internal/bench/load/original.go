@@ -108,7 +108,8 @@ func (r *replay) waitForTimeline(ctx context.Context, session *session, id trace
 			for index, duration := range durations {
 				starts[index+1] = starts[index] + duration
 			}
-			copied.timeline.Store(&segment.Timeline{Starts: segment.NewStartTimes(starts[:len(durations)]...), End: starts[len(durations)]})
+			count := len(durations)
+			copied.timeline.Store(&segment.Timeline{Starts: segment.NewStartTimes(starts[:count]...), End: starts[count]})
 			return nil
 		})
 	}

@@ -26,14 +26,14 @@ var (
 // memoryDigests implements sealed.DigestStore.
 type memoryDigests struct{ sync.Map }
 
-func (d *memoryDigests) LoadRecord(_ context.Context, number uint32) []byte {
+func (d *memoryDigests) LoadRecord(_ context.Context, number uint32) ([]byte, error) {
 	record, _ := d.Load(number)
 	data, _ := record.([]byte)
-	return data
+	return data, nil
 }
 
 func (d *memoryDigests) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
-	return d.LoadRecord(ctx, number), nil
+	return d.LoadRecord(ctx, number)
 }
 
 func (d *memoryDigests) SaveRecord(_ context.Context, number uint32, record []byte) (bool, error) {

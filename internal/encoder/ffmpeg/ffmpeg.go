@@ -8,8 +8,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
-	"weak"
 
 	"github.com/maypok86/otter/v2"
 
@@ -69,8 +69,8 @@ type Encoder struct {
 	copyLimits     remux.Limits
 	prefersQuality bool
 	headers        *transcode.HeaderCache
-	// remuxedTitles holds the read-only results of DecodeTitleData.
-	remuxedTitles *otter.Cache[weak.Pointer[segment.Manifest], reader.TitleData]
+	// remuxedTitles holds the read-only results of DecodeTitleData, by the weak pointer to their manifest.
+	remuxedTitles *sync.Map
 	findings      *findingsCache
 	// matroskaGaps lets only the first job in a gap of a track read all of it.
 	matroskaGaps *otter.Cache[segment.TitleVersion, *matroska.GapCache]
@@ -94,7 +94,7 @@ func New(config Config) (*Encoder, error) {
 		logger: logger, runner: runner, usesBFrames: config.UsesBFrames,
 		copyLimits:     config.CopyLimits,
 		prefersQuality: config.PrefersQuality,
-		headers:        transcode.NewHeaderCache(), remuxedTitles: newRemuxedTitleCache(), findings: newFindingsCache(),
+		headers:        transcode.NewHeaderCache(), remuxedTitles: &sync.Map{}, findings: newFindingsCache(),
 		matroskaGaps: otter.Must(&otter.Options[segment.TitleVersion, *matroska.GapCache]{MaximumSize: maxGapCacheCount}),
 	}
 	// On a new virtual machine, the page faults of the first encode triple its time.

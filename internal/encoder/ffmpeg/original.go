@@ -3,9 +3,8 @@ package ffmpeg
 import (
 	"context"
 	"io"
+	"runtime"
 	"weak"
-
-	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
@@ -35,17 +34,19 @@ func (p *titleProbe) planCopies(ctx context.Context, manifest *segment.Manifest,
 	return err
 }
 
-func newRemuxedTitleCache() *otter.Cache[weak.Pointer[segment.Manifest], reader.TitleData] {
-	const maxTitleCount = 1024
-	return otter.Must(&otter.Options[weak.Pointer[segment.Manifest], reader.TitleData]{MaximumSize: maxTitleCount})
-}
-
-func (e *Encoder) loadRemuxedTitle(ctx context.Context, manifest *segment.Manifest) (reader.TitleData, error) {
-	type manifestKey = weak.Pointer[segment.Manifest]
-	return e.remuxedTitles.Get(ctx, weak.Make(manifest), otter.LoaderFunc[manifestKey, reader.TitleData](
-		func(context.Context, manifestKey) (reader.TitleData, error) {
-			return reader.DecodeTitleData(manifest)
-		}))
+// loadRemuxedTitle decodes the data of each manifest once, and keeps it for as long as the manifest is in memory.
+func (e *Encoder) loadRemuxedTitle(manifest *segment.Manifest) (reader.TitleData, error) {
+	key := weak.Make(manifest)
+	if data, isKnown := e.remuxedTitles.Load(key); isKnown {
+		return data.(reader.TitleData), nil
+	}
+	data, err := reader.DecodeTitleData(manifest)
+	if err != nil {
+		return data, err
+	} else if _, isKnown := e.remuxedTitles.LoadOrStore(key, data); !isKnown {
+		runtime.AddCleanup(manifest, e.remuxedTitles.Delete, any(key))
+	}
+	return data, nil
 }
 
 // markRemuxReads tunes the reads of the source for one copied segment.
@@ -55,7 +56,7 @@ func markRemuxReads(ctx context.Context) context.Context {
 
 // Remux implements encoder.Encoder.
 func (e *Encoder) Remux(ctx context.Context, job encoder.Job) (built []byte, _ error) {
-	data, err := e.loadRemuxedTitle(ctx, job.Manifest)
+	data, err := e.loadRemuxedTitle(job.Manifest)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 
 // RebuildSegment implements encoder.Rebuilder.
 func (e *Encoder) RebuildSegment(ctx context.Context, job encoder.Job, isStored func([]byte) bool) ([]byte, error) {
-	data, err := e.loadRemuxedTitle(ctx, job.Manifest)
+	data, err := e.loadRemuxedTitle(job.Manifest)
 	if err != nil {
 		return nil, err
 	}

@@ -144,10 +144,10 @@ func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.Tra
 		suffix = "." + keyID + suffix
 	}
 	var entry []byte
-	for index := range timeline.CountSegments() {
-		entry = append(entry[:0], "#EXTINF:"...)
-		entry = strconv.AppendFloat(entry, computeSegmentDuration(timeline, track, index).Seconds(), 'f', 6, 64)
-		entry = append(strconv.AppendUint(append(entry, ",\n"...), uint64(index), 10), suffix...)
+	for index, start := uint32(0), computeSegmentStart(timeline, track, 0); index < timeline.CountSegments(); index++ {
+		end := computeSegmentStart(timeline, track, index+1)
+		entry = appendSeconds(append(entry[:0], "#EXTINF:"...), max(min(end, timeline.End)-start, time.Millisecond))
+		entry, start = append(strconv.AppendUint(append(entry, ",\n"...), uint64(index), 10), suffix...), end
 		if _, err := output.Write(entry); err != nil {
 			return err
 		}
@@ -156,16 +156,22 @@ func WriteMedia(writer io.Writer, manifest *segment.Manifest, track *segment.Tra
 	return output.Flush()
 }
 
-// computeSegmentDuration returns the time from the segment's first frame to that
-// of the next segment, or to the end of the title.
-func computeSegmentDuration(timeline segment.Timeline, track *segment.TrackInfo, index uint32) time.Duration {
-	computeStart := func(index uint32) time.Duration {
-		rate := track.FrameRate
-		if rate.Frames == 0 || timeline.Starts != nil {
-			return timeline.GetStart(index)
-		}
-		// Whole microseconds are printed exactly, so rounding errors do not accumulate over a playlist.
-		return time.Duration(rate.FirstFrame(index)*rate.Seconds*1e6/rate.Frames) * time.Microsecond
+// appendSeconds appends duration with six decimals. It is several times as fast as strconv.AppendFloat.
+func appendSeconds(text []byte, duration time.Duration) []byte {
+	microseconds := duration.Round(time.Microsecond).Microseconds()
+	text = strconv.AppendInt(text, microseconds/1e6, 10)
+	point := len(text)
+	text = strconv.AppendInt(text, 1e6+microseconds%1e6, 10)
+	text[point] = '.'
+	return text
+}
+
+// computeSegmentStart returns the time of the first frame of the segment at index.
+func computeSegmentStart(timeline segment.Timeline, track *segment.TrackInfo, index uint32) time.Duration {
+	rate := track.FrameRate
+	if rate.Frames == 0 || timeline.Starts != nil {
+		return timeline.GetStart(index)
 	}
-	return max(min(computeStart(index+1), timeline.End)-computeStart(index), time.Millisecond)
+	// Whole microseconds are printed exactly, so rounding errors do not accumulate over a playlist.
+	return time.Duration(rate.FirstFrame(index)*rate.Seconds*1e6/rate.Frames) * time.Microsecond
 }

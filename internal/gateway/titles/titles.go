@@ -5,18 +5,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"github.com/dimora/playhead/internal/gateway/sourcestate"
 	"github.com/dimora/playhead/internal/gateway/storeview"
+	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-const manifestCacheBytes = 64 << 20
+const (
+	// maxManifestCacheBytes holds 8,000 titles of 3 hours with irregular keyframes.
+	// manifestLimitDivisor bounds its share of a memory limit.
+	maxManifestCacheBytes, manifestLimitDivisor = 256 << 20, 16
+	// manifestIdleTimeout keeps the memory of the cache in proportion to the titles in play.
+	manifestIdleTimeout = 2 * time.Minute
+)
 
 // Manifest is a read-only manifest, and whether its title is encrypted.
 type Manifest struct {
@@ -46,8 +54,9 @@ func NewResolver(config sourcestate.Config) *Resolver {
 	r := &Resolver{
 		config: config, upgrades: newUpgradeCache(),
 		manifests: otter.Must(&otter.Options[sourcestate.ObjectKey, Manifest]{
-			MaximumWeight: manifestCacheBytes,
-			Weigher:       func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.EstimateBytes()) },
+			MaximumWeight:    uint64(memory.ReadLimit().FitSize(maxManifestCacheBytes, manifestLimitDivisor)),
+			ExpiryCalculator: otter.ExpiryAccessing[sourcestate.ObjectKey, Manifest](manifestIdleTimeout),
+			Weigher:          func(_ sourcestate.ObjectKey, manifest Manifest) uint32 { return uint32(manifest.EstimateBytes()) },
 		}),
 	}
 	r.describer, _ = config.Catalog.(source.Describer)
@@ -66,7 +75,10 @@ func NewResolver(config sourcestate.Config) *Resolver {
 }
 
 // Close stops the resolver's background work.
-func (r *Resolver) Close() { r.endLifetime() }
+func (r *Resolver) Close() {
+	r.endLifetime()
+	r.manifests.StopAllGoroutines()
+}
 
 // FindCurrentVersion returns the first generation of the source's revision that was neither purged nor
 // superseded. While the source is unreachable it returns the last known version, whose Revision can be empty.

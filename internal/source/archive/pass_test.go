@@ -27,14 +27,18 @@ type memoryDigestStore struct {
 	saves   sync.WaitGroup
 }
 
-func (s *memoryDigestStore) LoadRecord(_ context.Context, number uint32) []byte {
+func (s *memoryDigestStore) findRecord(number uint32) []byte {
 	stored, _ := s.records.Load(number)
 	record, _ := stored.([]byte)
 	return record
 }
 
+func (s *memoryDigestStore) LoadRecord(_ context.Context, number uint32) ([]byte, error) {
+	return s.findRecord(number), nil
+}
+
 func (s *memoryDigestStore) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {
-	return s.LoadRecord(ctx, number), nil
+	return s.LoadRecord(ctx, number)
 }
 
 func (s *memoryDigestStore) SaveRecord(_ context.Context, number uint32, record []byte) (bool, error) {
@@ -187,10 +191,10 @@ func testStoredDigests(t *testing.T, f *fixture) {
 		f.writeObject("film/1", original)
 	}
 
-	record, otherChunk := played.LoadRecord(t.Context(), 1), &memoryDigestStore{}
+	record, otherChunk := played.findRecord(1), &memoryDigestStore{}
 	require.NoError(t, readFilm(sealed.WithDigestStore(t.Context(), otherChunk), t, f.openCatalog(), plaintext, 0))
 	otherChunk.saves.Wait()
-	renumbered := append(bytes.Clone(record[:5]), otherChunk.LoadRecord(t.Context(), 0)[5:]...)
+	renumbered := append(bytes.Clone(record[:5]), otherChunk.findRecord(0)[5:]...)
 	for _, damaged := range [][]byte{
 		{}, record[:7], record[:len(record)-1], flipBit(record, 0), flipBit(record, 5), flipBit(record, len(record)/2), renumbered,
 	} {

@@ -89,8 +89,8 @@ func (t *ChunkedTitle) LoadBlocks(ctx context.Context, blocks source.Range) (pla
 	} else {
 		plaintext, err = chunk.readAgeUnits(ctx, t.store, chunk.getObject(), withinChunk)
 	}
-	if err == nil {
-		return plaintext, nil
+	if err == nil || errors.Is(err, ErrRecordUnavailable) {
+		return plaintext, err
 	}
 	err = t.explainFailure(ctx, index, err)
 	if chunk.Cipher == CipherAge && problem.GetCode(err) == problem.SourceDamaged && !errors.Is(err, errMissingChunk) {

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/dimora/playhead/internal/source/gcmrange"
@@ -19,12 +20,15 @@ const (
 	entryHeaderBytes   = 8
 )
 
+// ErrRecordUnavailable means that a read has waited in vain for the store of its digest record. It says nothing about the chunk.
+var ErrRecordUnavailable = errors.New("load block digest record")
+
 // DigestStore keeps the digest records of one version of a title. Nothing that it returns is trusted.
 type DigestStore interface {
 	// GetID returns a comparable value that is equal for stores with the same records.
 	GetID() any
-	// LoadRecord returns a read-only record, or nil if it is missing or would take longer than a read of its chunk.
-	LoadRecord(ctx context.Context, number uint32) []byte
+	// LoadRecord returns a read-only record, or nil if its chunks are to be read whole. It fails only with ErrRecordUnavailable.
+	LoadRecord(ctx context.Context, number uint32) ([]byte, error)
 	// ReadRecord is LoadRecord for a chunk that cannot be read without its record. It fails unless the store answers.
 	ReadRecord(ctx context.Context, number uint32) ([]byte, error)
 	// ReadOtherRecords is ReadRecord for all other versions of the title.
@@ -114,16 +118,17 @@ func (r chunkRecords) openEntry(entry []byte) (_ authenticChunk, isValid bool) {
 }
 
 // loadDigests tries the record of an indexed title, and then that of a chunk that playback has read.
-func (r chunkRecords) loadDigests(ctx context.Context) (_ authenticChunk, isFound bool) {
+func (r chunkRecords) loadDigests(ctx context.Context) (_ authenticChunk, isFound bool, _ error) {
 	if store := findDigestStore(ctx); store != nil {
 		for _, number := range []uint32{r.groupNumber, r.index} {
-			if authentic, isFound := r.findEntry(store.LoadRecord(ctx, number)); isFound {
+			record, err := store.LoadRecord(ctx, number)
+			if authentic, isFound := r.findEntry(record); isFound || err != nil {
 				authentic.storeID = store.GetID()
-				return authentic, true
+				return authentic, isFound, err
 			}
 		}
 	}
-	return authenticChunk{}, false
+	return authenticChunk{}, false, nil
 }
 
 // findEntryInAny is findEntry for the first of records that has the chunk.

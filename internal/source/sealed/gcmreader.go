@@ -88,8 +88,8 @@ func (r *GCMReader) readBlocks(
 	}
 	authentic, err := r.chunks.Get(ctx, chunkID, otter.LoaderFunc[SliceID, authenticChunk](
 		func(ctx context.Context, _ SliceID) (authenticChunk, error) {
-			if stored, isFound := records.loadDigests(ctx); isFound {
-				return stored, nil
+			if stored, isFound, err := records.loadDigests(ctx); isFound || err != nil {
+				return stored, err
 			}
 			authentic, err := r.authenticateChunk(ctx, title.Identity, key, chunk, options)
 			if chunk.hasChangedETag(err) {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -42,7 +43,8 @@ func repackPages(title segment.TitleVersion, manifest *segment.Manifest, pages [
 	return objects
 }
 
-// readPage reads a page from the store, and caches the others of its bundle.
+// readPage reads a page from the store, and caches the others of its bundle. It copies them, because
+// the cache weighs a page by its length, and the capacity of an unpacked one can be twice that.
 func (e *Executor) readPage(
 	ctx context.Context, title segment.TitleVersion, manifest *segment.Manifest, number uint32, isSealed bool,
 ) ([]byte, error) {
@@ -63,8 +65,8 @@ func (e *Executor) readPage(
 	}
 	for other, page := range pages {
 		if digest, isKnown := findPageDigest(manifest, other); other != number && isKnown && xxhash.Sum64(page) == digest {
-			e.indexPages.Set(e.newPageKey(title, manifest, other), page)
+			e.indexPages.Set(e.newPageKey(title, manifest, other), bytes.Clone(page))
 		}
 	}
-	return pages[number], nil
+	return bytes.Clone(pages[number]), nil
 }

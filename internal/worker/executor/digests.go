@@ -16,6 +16,7 @@ import (
 	"github.com/dimora/playhead/internal/source/sealed"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
 )
 
 const (
@@ -30,8 +31,10 @@ type digestStore struct {
 	*Executor
 	titleID string
 	version segment.TitleVersion
-	// track is that of the task.
-	track segment.Track
+	// taskContext ends with the task, whose reads of the source outlive it.
+	taskContext context.Context
+	// waitsForRecords reports whether a slow store must delay the task, instead of multiplying its reads of the source.
+	waitsForRecords func() bool
 	// isProbing holds back the saves, because a version whose probe fails stores nothing.
 	isProbing atomic.Bool
 
@@ -51,8 +54,14 @@ func (e *Executor) useDigests(ctx context.Context, task Task, file source.File, 
 	if parent, isSubtitleVersion := task.Title.FindParentVersion(e.config.Profile); isSubtitleVersion {
 		version = parent.TitleVersion
 	}
+	taskContext, endTask := context.WithCancel(ctx)
+	defer endTask()
 	newStore := func() *digestStore {
-		return &digestStore{Executor: e, titleID: task.Title.ID, version: version, track: task.Track}
+		return &digestStore{
+			Executor: e, titleID: task.Title.ID, version: version, taskContext: taskContext,
+			// A remux needs the store for its commit anyway, and an indexed title has all of its records.
+			waitsForRecords: func() bool { return task.Track.IsCopied() || task.isIndexed.Load() },
+		}
 	}
 	store := newStore()
 	store.isProbing.Store(task.Track == segment.TrackManifest)
@@ -72,21 +81,27 @@ func (e *Executor) useDigests(ctx context.Context, task Task, file source.File, 
 
 func (s *digestStore) GetID() any { return s.newEpochKey(s.version.Key(segment.TrackBlockDigests, 0)) }
 
-func (s *digestStore) LoadRecord(ctx context.Context, number uint32) []byte {
+func (s *digestStore) LoadRecord(ctx context.Context, number uint32) ([]byte, error) {
+	timeout, isWaiting := digestLoadTimeout, s.waitsForRecords()
+	if isWaiting {
+		timeout = sharedReadTimeout
+	}
 	load := func(ctx context.Context, key cacheKey) ([]byte, error) {
-		timeout := digestLoadTimeout
-		if s.track.IsCopied() {
-			// A remux needs the store for its commit anyway. Whole chunks would multiply its cost when a node is already slow.
-			timeout = sharedReadTimeout
-		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
 		object, err := s.config.Store.Get(ctx, key.Key)
 		return object.Data, err
 	}
-	key := s.newEpochKey(s.version.Key(segment.TrackBlockDigests, number))
-	record, _ := s.indexPages.Get(ctx, key, otter.LoaderFunc[cacheKey, []byte](load))
-	return record
+	for {
+		key := s.newEpochKey(s.version.Key(segment.TrackBlockDigests, number))
+		record, err := s.indexPages.Get(ctx, key, otter.LoaderFunc[cacheKey, []byte](load))
+		// After any other error, the record can be lost or in an unreachable cold tier.
+		if !isWaiting || !errors.Is(err, storeclient.ErrUnavailable) {
+			return record, nil
+		} else if wait.Sleep(s.taskContext, digestLoadTimeout) != nil {
+			return nil, problem.Errorf(problem.Busy, "%w %d: %w", sealed.ErrRecordUnavailable, number, err)
+		}
+	}
 }
 
 func (s *digestStore) ReadRecord(ctx context.Context, number uint32) ([]byte, error) {

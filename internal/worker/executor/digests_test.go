@@ -349,3 +349,63 @@ func TestChunksInThePlaintextCacheGetTheirRecords(t *testing.T) {
 		})
 	}
 }
+
+// failingRecordStore fails each read for which beforeGet does.
+type failingRecordStore struct {
+	*recordStore
+	beforeGet func() error
+}
+
+func (s failingRecordStore) Get(ctx context.Context, key segment.Key) (storeclient.Object, error) {
+	if err := s.beforeGet(); err != nil {
+		return storeclient.Object{}, err
+	}
+	return s.recordStore.Get(ctx, key)
+}
+
+func TestSlowStoreMultipliesNoReadsOfTheSource(t *testing.T) {
+	errColdTier := errors.New("the cold tier does not answer")
+	for name, testCase := range map[string]struct {
+		track                                segment.Track
+		isIndexed, isAbandoned, isReadInFull bool
+		failure                              error
+	}{
+		"remux":                 {track: segment.TrackOriginal, failure: storeclient.ErrUnavailable},
+		"abandoned remux":       {track: segment.TrackOriginal, failure: storeclient.ErrUnavailable, isAbandoned: true},
+		"indexed encode":        {track: segment.Track720p, failure: storeclient.ErrUnavailable, isIndexed: true},
+		"encode without a pass": {track: segment.Track720p, failure: storeclient.ErrUnavailable, isReadInFull: true},
+		"unreadable record":     {track: segment.TrackOriginal, failure: errColdTier, isIndexed: true, isReadInFull: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDigestFixture(t)
+			title := f.getVersion(0)
+			require.Zero(t, f.runPass(title))
+			f.waitForRecords(title, 1)
+			f.restartWorker()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var readCount atomic.Int64
+			f.worker.config.Store = failingRecordStore{&f.store, func() error {
+				if testCase.isAbandoned {
+					cancel()
+				} else if readCount.Add(1) > 2 && !testCase.isReadInFull {
+					return nil
+				}
+				return testCase.failure
+			}}
+			task := Task{Title: title, Track: testCase.track}
+			err := f.worker.useSource(ctx, task, func(ctx context.Context, task Task, _ string) error {
+				task.isIndexed.Store(testCase.isIndexed)
+				// The load of a block outlives its task, and this read awaits its end.
+				_, err := task.file.ReadAt(source.LimitReadAhead(context.WithoutCancel(ctx), 0), make([]byte, 1), 0)
+				return err
+			})
+			if testCase.isAbandoned {
+				require.Equal(t, problem.Busy, problem.GetCode(err))
+			} else {
+				require.NoError(t, err)
+			}
+			require.Equal(t, testCase.isReadInFull, f.worker.config.Catalog.(*archive.Catalog).GetSliceHolder().ReadBytes.Load() > 0)
+		})
+	}
+}

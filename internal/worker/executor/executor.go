@@ -104,10 +104,11 @@ type Task struct {
 	// ready, whichever worker's version won.
 	OnPublished func(index uint32, err error)
 
-	// file, monitor and usedProbe are set by Execute.
+	// file, monitor, usedProbe and isIndexed are set by Execute. isIndexed describes the manifest of the task's latest job.
 	file      *provenance.File
 	monitor   *inputMonitor
 	usedProbe *atomic.Pointer[usedProbe]
+	isIndexed *atomic.Bool
 	// waitForComparison, if set, is the result of provenance.File.StartComparison.
 	waitForComparison func() error
 	// isRebuild means that the store has the digest of the one segment.
@@ -133,7 +134,7 @@ type Executor struct {
 	manifests  *otter.Cache[cacheKey, *segment.Manifest]
 	indexPages *otter.Cache[cacheKey, []byte]
 	// lastIndexes is used by findLastIndex, and bypassedManifests by bypassManifest.
-	lastIndexes       *otter.Cache[cacheKey, uint32]
+	lastIndexes       *otter.Cache[cacheKey, lastManifest]
 	bypassedManifests *otter.Cache[cacheKey, time.Time]
 	upgrades          singleflight.Group
 	scanStates        *otter.Cache[cacheKey, *scanState]
@@ -197,6 +198,7 @@ func (e *Executor) useSource(ctx context.Context, task Task, use func(ctx contex
 		return problem.Errorf(problem.TitleNotFound, "%w", err)
 	}
 	task.monitor, task.usedProbe = cmp.Or(task.monitor, newInputMonitor(task.OnBlocked)), &atomic.Pointer[usedProbe]{}
+	task.isIndexed = &atomic.Bool{}
 	e.startIndexPrefetch(ctx, task, name)
 	file, err := monitorRead(task.monitor, func() (source.File, error) {
 		return e.config.Catalog.Open(ctx, name, title.GetSourceRevision())
@@ -234,6 +236,7 @@ func (e *Executor) buildJob(ctx context.Context, task Task, name string) (encode
 		return encoder.Job{}, fmt.Errorf("title %s has no segments %v in track %s", task.Title.ID, task.Segments, task.Track)
 	}
 	manifest, loadPage := e.preferIndexedParent(ctx, task, name, manifest)
+	task.isIndexed.Store(manifest.IsIndexed())
 	return encoder.Job{
 		Title: task.Title, Manifest: manifest, File: task.getEncoderFile(), Track: task.Track, Segments: task.Segments, Part: task.Part,
 		Tier: task.Tier, IsBlocking: task.IsBlocking, Threads: max(task.Threads, 1), Suspension: task.Suspension,

@@ -165,7 +165,7 @@ func (p *indexPass) storeLaterProbe(ctx context.Context, stored *segment.Manifes
 	case probe.IsIncomplete && !probe.WasIncomplete:
 		probe.Manifest.Original = stored.Original // Another track would depend on the gap, and end the version after the repair.
 	}
-	lastIndex := max(e.findLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted()), stored.Index)
+	lastIndex := max(e.reloadLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted()), stored.Index)
 	probe.Manifest.Index = max(lastIndex+1, segment.IndexedManifestIndex)
 	if err := e.commitIndexedProbe(ctx, task, probe, probe.Manifest.Index); err != nil {
 		return nil, err

@@ -19,11 +19,24 @@ const (
 	bypassDuration = 10 * time.Minute
 )
 
-// newLastIndexCache holds the results of findLastIndex. It refreshes an entry in the background.
-func newLastIndexCache() *otter.Cache[cacheKey, uint32] {
-	const refreshInterval = 5 * time.Second
-	return otter.Must(&otter.Options[cacheKey, uint32]{
-		MaximumSize: maxTrackedVersionCount, RefreshCalculator: otter.RefreshWriting[cacheKey, uint32](refreshInterval),
+// lastManifest is the result of readLastIndex.
+type lastManifest struct {
+	index uint32
+	// isIntact means that the manifest is that of an index pass without a gap. A later one could only add copied tracks.
+	isIntact bool
+}
+
+// newLastIndexCache refreshes an entry in the background, unless that is intact. Each refresh is a read barrier of the store.
+func newLastIndexCache() *otter.Cache[cacheKey, lastManifest] {
+	const refreshInterval, intactRefreshInterval = 5 * time.Second, 24 * time.Hour
+	return otter.Must(&otter.Options[cacheKey, lastManifest]{
+		MaximumSize: maxTrackedVersionCount,
+		RefreshCalculator: otter.RefreshWritingFunc(func(entry otter.Entry[cacheKey, lastManifest]) time.Duration {
+			if entry.Value.isIntact {
+				return intactRefreshInterval
+			}
+			return refreshInterval
+		}),
 	})
 }
 
@@ -68,29 +81,42 @@ func (e *Executor) preferUpgrade(
 	return upgraded, err
 }
 
-// findLastIndex returns the index of the last manifest that an index pass has added to title, or 0, as of a recent read.
+// findLastIndex is reloadLastIndex as of a recent read, but can stop at an intact manifest.
 func (e *Executor) findLastIndex(ctx context.Context, title segment.TitleVersion, isSealed bool) uint32 {
-	load := func(ctx context.Context, key cacheKey) (last uint32, _ error) {
-		manifest, err := e.loadManifestAt(ctx, key.Key, isSealed)
-		for err == nil {
-			index := max(manifest.Index+1, last+1, segment.IndexedManifestIndex)
-			if manifest, err = e.loadManifestAt(ctx, title.GetManifestKey(index), isSealed); err == nil {
-				last = index
-			}
-		}
-		return last, nil
+	load := func(ctx context.Context, _ cacheKey) (lastManifest, error) {
+		return e.readLastIndex(ctx, title, isSealed, true), nil
 	}
-	last, _ := e.lastIndexes.Get(ctx, e.newEpochKey(title.GetManifestKey(0)), otter.LoaderFunc[cacheKey, uint32](load))
-	return last
+	last, _ := e.lastIndexes.Get(ctx, e.newEpochKey(title.GetManifestKey(0)), otter.LoaderFunc[cacheKey, lastManifest](load))
+	return last.index
 }
 
-func (e *Executor) invalidateLastIndex(title segment.TitleVersion) {
-	e.lastIndexes.Invalidate(e.newEpochKey(title.GetManifestKey(0)))
+// reloadLastIndex returns the index of the last manifest that an index pass has added to title, or 0.
+func (e *Executor) reloadLastIndex(ctx context.Context, title segment.TitleVersion, isSealed bool) uint32 {
+	key := e.newEpochKey(title.GetManifestKey(0))
+	last := e.readLastIndex(ctx, title, isSealed, false)
+	e.lastIndexes.Set(key, last)
+	return last.index
+}
+
+func (e *Executor) readLastIndex(
+	ctx context.Context, title segment.TitleVersion, isSealed, stopsIfIntact bool,
+) (last lastManifest) {
+	for index := uint32(0); !stopsIfIntact || !last.isIntact; {
+		manifest, err := e.loadManifestAt(ctx, title.GetManifestKey(index), isSealed)
+		if err != nil {
+			break
+		}
+		last = lastManifest{index, manifest.IsIndexed() && !manifest.HasUnreadRanges()}
+		index = max(manifest.Index+1, index+1, segment.IndexedManifestIndex)
+	}
+	return last
 }
 
 // reloadManifest is loadTaskManifest, but reads the store for manifests that an index pass has added.
 func (e *Executor) reloadManifest(ctx context.Context, task Task, name string) (*segment.Manifest, error) {
-	e.invalidateLastIndex(task.Title.TitleVersion)
+	if _, isDescriber := e.config.Catalog.(source.Describer); !isDescriber {
+		e.reloadLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted())
+	}
 	return e.loadTaskManifest(ctx, task, name)
 }
 
@@ -101,8 +127,7 @@ func (e *Executor) bypassManifest(ctx context.Context, task Task, failure error)
 		return false
 	}
 	title, isSealed := task.Title.TitleVersion, task.file.IsEncrypted()
-	e.invalidateLastIndex(title)
-	key := title.GetManifestKey(e.findLastIndex(ctx, title, isSealed))
+	key := title.GetManifestKey(e.reloadLastIndex(ctx, title, isSealed))
 	last, err := e.loadManifestAt(ctx, key, isSealed)
 	switch {
 	case err != nil || key == title.GetManifestKey(0):

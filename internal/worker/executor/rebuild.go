@@ -36,8 +36,7 @@ func (e *Executor) rebuildSegment(ctx context.Context, task Task, job encoder.Jo
 	if rebuilt != nil {
 		return rebuilt, err
 	}
-	e.invalidateLastIndex(task.Title.TitleVersion)
-	lastIndex := max(e.findLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted()), segment.IndexedManifestIndex)
+	lastIndex := max(e.reloadLastIndex(ctx, task.Title.TitleVersion, task.file.IsEncrypted()), segment.IndexedManifestIndex)
 	for index, tried := int(lastIndex), job.Manifest.Index; rebuilt == nil && err == nil && index >= 0; index-- {
 		manifest, loadErr := e.loadManifestAt(ctx, task.Title.GetManifestKey(uint32(index)), task.file.IsEncrypted())
 		if loadErr == nil && manifest.Index != tried && manifest.HasSegments(task.Track, task.Segments) {

@@ -27,7 +27,7 @@ func (e *Executor) deriveSubtitleProbe(
 	parentTask.Title = parent
 	err = e.useSource(ctx, parentTask, func(ctx context.Context, parentTask Task, name string) error {
 		parentTask.waitForComparison = parentTask.file.StartComparison(ctx)
-		e.invalidateLastIndex(parent.TitleVersion)
+		e.reloadLastIndex(ctx, parent.TitleVersion, parentTask.file.IsEncrypted())
 		stored, err := e.loadCurrentManifest(ctx, parentTask, name)
 		if err != nil {
 			return err
