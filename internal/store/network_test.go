@@ -27,12 +27,14 @@ import (
 const (
 	subprocessVariable   = "PLAYHEAD_VIRTUAL_TIME_TEST"
 	virtualTimeCoreCount = 3
+	// subprocessBytes covers a subprocess, which takes up to 4.5 GiB, and its files in memory.
+	subprocessBytes = 6 << 30
 	// deliveryInterval is the one-way delay. Arrival times are multiples of it, so that the virtual clock takes few steps.
 	deliveryInterval = 5 * time.Millisecond
 )
 
-// subprocessPermits lets the subprocesses, which take up to 4.5 GiB each and their files in memory, use half of the memory.
-var subprocessPermits = make(chan struct{}, max(memory.ReadCapacity()/2/(6<<30), 1))
+// subprocessPermits lets the subprocesses use half of the memory.
+var subprocessPermits = make(chan struct{}, max(memory.ReadCapacity()/2/subprocessBytes, 1))
 
 // expectedFailurePattern matches the message of knownbug.Report.
 var expectedFailurePattern = regexp.MustCompile(`expected failure: .*`)
@@ -66,7 +68,8 @@ func runInVirtualTime(t *testing.T, nodeCount int, configure func(*store.Config)
 
 // chooseDataDirectory prefers memory, because the virtual clock waits for each sync. Containers often have too little.
 func chooseDataDirectory(t *testing.T) string {
-	const memoryDirectory, minFreeBytes = "/dev/shm", 40 << 30
+	const memoryDirectory = "/dev/shm"
+	minFreeBytes := int64(cap(subprocessPermits)) * subprocessBytes
 	var usage unix.Statfs_t
 	if unix.Statfs(memoryDirectory, &usage) != nil || int64(usage.Bavail)*usage.Bsize < minFreeBytes {
 		return t.TempDir()
