@@ -25,8 +25,8 @@ import (
 const (
 	startTimeout = 2 * time.Minute
 	logTailBytes = 1500
-	// coresPerTest sets the default of -parallel. Each test runs a whole cluster.
-	coresPerTest = 4
+	// These set the default of -parallel. Each test runs a whole cluster, and waits for most of its time.
+	coresPerTest, maxParallelTestCount = 2, 8
 	// programsVariable names the directory of the built programs in a process of delegateToProcess.
 	programsVariable = "E2E_PROGRAM_DIRECTORY"
 )
@@ -38,7 +38,7 @@ var playheadPath, benchPath string
 var buildFlags []string
 
 func TestMain(m *testing.M) {
-	_ = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresPerTest, 1)))
+	_ = flag.Set("test.parallel", fmt.Sprint(min(max(runtime.GOMAXPROCS(0)/coresPerTest, 1), maxParallelTestCount)))
 	os.Exit(buildAndRun(m))
 }
 
