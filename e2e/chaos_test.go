@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -108,12 +109,22 @@ func TestSafetyPromisesHoldUnderFaults(t *testing.T) {
 
 // TestTimingPromisesHoldUnderFaults is not parallel, so that only its own clusters, with fake encoders, share the cores.
 func TestTimingPromisesHoldUnderFaults(t *testing.T) {
-	t.Run("two-playing-sessions", checkTwoPlayingSessionsKeepTheirAdmission)
-	t.Run("silent-gateway", checkNginxLeavesASilentGateway)
-	t.Run("held-requests", checkNginxMovesHeldRequests)
-	for scenario, promise := range map[string]string{"partial-faults": checker.Deadline, "scheduler-failover": checker.Resumption} {
-		t.Run(scenario, func(t *testing.T) {
+	// A fake encode takes CPU time, so each cluster needs idle cores.
+	const coresPerCluster = 4
+	permits := make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerCluster, 1))
+	runOnIdleCores := func(name string, check func(*testing.T)) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			permits <- struct{}{}
+			t.Cleanup(func() { <-permits })
+			check(t)
+		})
+	}
+	runOnIdleCores("two-playing-sessions", checkTwoPlayingSessionsKeepTheirAdmission)
+	runOnIdleCores("silent-gateway", checkNginxLeavesASilentGateway)
+	runOnIdleCores("held-requests", checkNginxMovesHeldRequests)
+	for scenario, promise := range map[string]string{"partial-faults": checker.Deadline, "scheduler-failover": checker.Resumption} {
+		runOnIdleCores(scenario, func(t *testing.T) {
 			result := runChaos(t, "--seed 12 --workers 3 --scenario "+scenario)
 			require.Empty(t, result.ListViolatedPromises(false))
 			require.Positive(t, result.Verdicts[promise].CheckedCount)

@@ -68,7 +68,6 @@ func TestPlayingSessionsKeepTheirAdmissionThroughFailovers(t *testing.T) {
 
 // Both viewers fit on the slot only if its encodes have a core.
 func checkTwoPlayingSessionsKeepTheirAdmission(t *testing.T) {
-	t.Parallel()
 	// A waiting viewer needs 0.85 slots, which are free only if the playing viewers, with 0.15 each, are not counted.
 	checkAdmissionThroughFailovers(t, failoverCase{
 		fakeCost: "500ms", playingCount: 2, isFirstStock: true, waitingRendition: 2, waitingRate: 2,

@@ -61,7 +61,6 @@ func requireMissingSegments(t *testing.T, proxy *client.Client, title *client.Ti
 }
 
 func checkNginxLeavesASilentGateway(t *testing.T) {
-	t.Parallel()
 	cluster, proxy, title := startProxiedCluster(t)
 	require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGSTOP))
 	defer func() { require.NoError(t, cluster.SignalNode("gateway-0", syscall.SIGCONT)) }()
@@ -82,7 +81,6 @@ func checkNginxLeavesASilentGateway(t *testing.T) {
 }
 
 func checkNginxMovesHeldRequests(t *testing.T) {
-	t.Parallel()
 	for holdDuration, timeout := range map[time.Duration]time.Duration{
 		300 * time.Millisecond: demand.MustDeadline, 5 * time.Second: 5*time.Second + demand.MustDeadline,
 	} {
