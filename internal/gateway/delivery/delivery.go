@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxPrefetchCount bounds the copied segments that a gateway fetches at once without a request for them.
+	// maxPrefetchCount bounds the copied segments of each tier that a gateway fetches at once without a request for them.
 	maxPrefetchCount = 4096
 	// On a full link, a remux yields to later ones for a quarter of its lead: see journal/transfer-window.md.
 	// maxRemuxSlack bounds that time, because a viewer without a buffer can join the remux.
@@ -52,14 +52,18 @@ type Config struct {
 
 // Originals delivers the segments of copied tracks. Only a replacement needs a scheduler. It is safe for concurrent use.
 type Originals struct {
-	config          Config
-	prefetchPermits *semaphore.Weighted
+	config Config
+	// prefetchPermits is indexed by demand.Must and demand.Soon.
+	prefetchPermits [2]*semaphore.Weighted
 	tiers           *tierQueue
 }
 
 // NewOriginals returns an Originals that has no prefetch in progress.
 func NewOriginals(config Config) *Originals {
-	return &Originals{config: config, prefetchPermits: semaphore.NewWeighted(maxPrefetchCount), tiers: newTierQueue()}
+	return &Originals{
+		config: config, tiers: newTierQueue(),
+		prefetchPermits: [...]*semaphore.Weighted{semaphore.NewWeighted(maxPrefetchCount), semaphore.NewWeighted(maxPrefetchCount)},
+	}
 }
 
 // FetchSegment returns the segment at key of title, whose ID is titleID. While the lead of getNeed exceeds
@@ -150,15 +154,23 @@ func (o *Originals) runRemux(
 	return result, err
 }
 
-// PrefetchSegments makes the segments of a copied track in the must intervals ready. A remux
-// is so fast that the other tiers would only cost reads of the source that nobody watches.
+// PrefetchSegments makes the segments of a copied track in the must intervals ready. With isContinuous, spare capacity
+// does the same for the start of a soon interval that follows one, which hides a brief delay of a node from the viewer.
 // A full link serves only requests, because those end when their viewer seeks or leaves.
 func (o *Originals) PrefetchSegments(
-	title segment.TitleRef, track segment.Track, manifest *segment.Manifest, intervals []viewer.Interval,
+	title segment.TitleRef, track segment.Track, manifest *segment.Manifest, intervals []viewer.Interval, isContinuous bool,
 ) {
-	for _, interval := range intervals {
-		if interval.Tier == demand.Must && !o.config.Meter.Ingress.HasWaiters() {
+	if o.config.Meter.Ingress.HasWaiters() {
+		return
+	}
+	for offset, interval := range intervals {
+		if interval.Tier == demand.Must {
 			o.prefetchInterval(title, track, manifest, interval, interval.Start)
+		} else if must := intervals[max(offset-1, 0)]; must.Tier == demand.Must && must.End == interval.Start &&
+			interval.Tier == demand.Soon && isContinuous && o.config.View.HasUnsentCapacity() {
+			// Both intervals grow with the playback rate.
+			interval.End = min(interval.End, must.End+(must.End-must.Start))
+			o.prefetchInterval(title, track, manifest, interval, must.Start)
 		}
 	}
 }
@@ -167,21 +179,25 @@ func (o *Originals) PrefetchSegments(
 func (o *Originals) prefetchInterval(
 	title segment.TitleRef, track segment.Track, manifest *segment.Manifest, interval viewer.Interval, position time.Duration,
 ) {
-	timeline := manifest.GetTimeline(manifest.FindTrack(track))
+	timeline, permits := manifest.GetTimeline(manifest.FindTrack(track)), o.prefetchPermits[interval.Tier]
 	for index, last := timeline.FindIndex(interval.Start), timeline.FindIndex(interval.End-1); index <= last; index++ {
 		key, readiness := title.Key(track, index), o.config.View.AcquireTitle(title.ID, title.TitleVersion)
-		if readiness.IsReady(track, index) || !o.prefetchPermits.TryAcquire(1) {
+		lead := min(max(timeline.GetStart(index)-position, 0), viewer.MaxUrgentLead)
+		if interval.Tier == demand.Soon {
+			lead = viewer.MaxUrgentLead + max(lead, 1)
+		}
+		if readiness.IsReady(track, index) || interval.Tier == demand.Soon &&
+			o.tiers.hasFetch(title.Key(manifest.FindStoredTrack(track), index)) || !permits.TryAcquire(1) {
 			readiness.Release()
 			continue
 		}
 		go func() {
 			defer readiness.Release()
-			defer o.prefetchPermits.Release(1)
+			defer permits.Release(1)
 			ctx, cancel := context.WithTimeout(o.config.GetClusterContext(), viewer.RequestTimeout)
 			defer cancel()
 			// The next statement retries, and a request for the segment reports the cause.
 			request := storeview.CopyRequest{Key: key, IsPrefetch: true}
-			lead := min(max(timeline.GetStart(index)-position, 0), viewer.MaxUrgentLead)
 			_, _ = o.fetchOrReplace(ctx, readiness, title.ID, request, manifest, fixNeed(lead))
 		}()
 	}

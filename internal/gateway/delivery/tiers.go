@@ -60,6 +60,12 @@ func (q *tierQueue) waitForStart(ctx context.Context, key segment.Key, getNeed f
 	return fetch, nil
 }
 
+func (q *tierQueue) hasFetch(key segment.Key) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.fetches[key] != nil
+}
+
 func (q *tierQueue) joinFetch(key segment.Key) *tieredFetch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -91,8 +91,10 @@ func (s *server) applyStatement(
 ) {
 	title := statement.Title.TitleRef
 	var intervals []viewer.Interval
+	var isContinuous bool
 	s.Sessions.UseViewer(c.session, func(now time.Duration, v *viewer.Viewer) {
 		intervals, result.IsStale = v.StateDemand(now, statement)
+		isContinuous = v.PlaysContinuously(now)
 		c.hasPlayed = v.HasPlayed()
 	})
 	result.PrefersOtherGateway = s.Sessions.ShouldMove(c.hasPlayed)
@@ -101,7 +103,7 @@ func (s *server) applyStatement(
 		track := manifest.FindTrack(name)
 		readyEnd = min(readyEnd, s.findReadyEnd(title, manifest, track, statement.Position))
 		if name.IsCopied() && !result.PrefersOtherGateway {
-			s.originals.PrefetchSegments(title, name, manifest, intervals)
+			s.originals.PrefetchSegments(title, name, manifest, intervals, isContinuous)
 		}
 	}
 	// The scheduler's report predates this statement, which may have taken an offer.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/client"
+	"github.com/dimora/playhead/internal/segment"
 )
 
 // startDownload requests the first segmentCount segments of the original at once.
@@ -52,5 +53,23 @@ func TestSeekToASegmentForWhichADownloadWaitsStartsItsRemux(t *testing.T) {
 			waitForResponse()
 		}
 		require.EqualValues(h, 48, h.workers.remuxCount.Load())
+	})
+}
+
+func TestOnlyContinuousPlayPrefetchesBeyondTheMustWindow(t *testing.T) {
+	runTest(t, func(h *harness) {
+		h.addOriginal()
+		isPrefetched := func(position int, index uint32) bool {
+			require.Equal(h, http.StatusOK, h.putDemand(fmt.Sprint(`"rendition": "original", "position_s": `, position)).Code)
+			time.Sleep(2 * time.Second)
+			title := h.View.AcquireTitle("", film.TitleVersion)
+			defer title.Release()
+			return title.IsReady(segment.TrackOriginal, index)
+		}
+		require.False(h, isPrefetched(11, 2), "segment 2 starts at 18 s")
+		require.True(h, isPrefetched(13, 2))
+		require.False(h, isPrefetched(15, 3))
+		require.False(h, isPrefetched(103, 12), "segment 12 starts at 108 s")
+		require.Zero(h, h.workers.spareCount.Load(), "steady play is load")
 	})
 }

@@ -29,6 +29,12 @@ func (o *Object) Recycle() {
 	}
 }
 
+// HasUnsentCapacity reports whether segments may be remuxed long before their requests. It leaves a quarter of
+// the limit to the others, because one that finds no memory may have to be remuxed again.
+func (v *View) HasUnsentCapacity() bool {
+	return v.unsentBytes.Load() < int64(v.cache.GetMaximum()/unsentDivisor)*3/4
+}
+
 // recordRequest notes a request for the copied segment at key that has missed the cache.
 func (t *Title) recordRequest(key segment.Key) {
 	t.mutex.Lock()

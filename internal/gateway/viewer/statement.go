@@ -60,6 +60,11 @@ func (v *Viewer) StateDemand(now time.Duration, statement Statement) (capped []I
 // HasStatement reports whether stated demand is in force.
 func (v *Viewer) HasStatement(now time.Duration) bool { return now < v.statementExpiresAt }
 
+// PlaysContinuously reports whether the stated playhead advances, and the latest statement was no seek.
+func (v *Viewer) PlaysContinuously(now time.Duration) bool {
+	return now < v.playsUntil && v.stated.seekAt < v.stated.updatedAt
+}
+
 func (v *Viewer) listStatedIntervals() []Interval {
 	if v.statement.Intervals == nil {
 		// The caps divide this interval into the default windows.
