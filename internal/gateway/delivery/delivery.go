@@ -55,13 +55,14 @@ type Originals struct {
 	config Config
 	// prefetchPermits is indexed by demand.Must and demand.Soon.
 	prefetchPermits [2]*semaphore.Weighted
-	tiers           *tierQueue
+	// tiers orders the fetches, and linkTiers the responses while the outbound link is congested.
+	tiers, linkTiers *tierQueue
 }
 
 // NewOriginals returns an Originals that has no prefetch in progress.
 func NewOriginals(config Config) *Originals {
 	return &Originals{
-		config: config, tiers: newTierQueue(),
+		config: config, tiers: newTierQueue(), linkTiers: newTierQueue(),
 		prefetchPermits: [...]*semaphore.Weighted{semaphore.NewWeighted(maxPrefetchCount), semaphore.NewWeighted(maxPrefetchCount)},
 	}
 }
@@ -87,9 +88,9 @@ func (o *Originals) fetchInTier(
 	getNeed func() viewer.Need,
 ) (*storeview.Object, error) {
 	var fetch *tieredFetch
-	request.WaitForStart = func() (err error) {
-		fetch, err = o.tiers.waitForStart(ctx, request.Key.Title.Key(request.StoredTrack, request.Key.Index), getNeed)
-		return err
+	request.WaitForStart = func() error {
+		fetch = o.tiers.joinFetch(request.Key.Title.Key(request.StoredTrack, request.Key.Index))
+		return o.tiers.waitForStart(ctx, fetch, getNeed)
 	}
 	request.Remux = func(ctx context.Context, track segment.Track, storedDigests [][]byte) ([]storeclient.Object, bool, error) {
 		fetch.isRemux.Store(true)
@@ -98,9 +99,9 @@ func (o *Originals) fetchInTier(
 	}
 	object, err := readiness.FetchCopied(ctx, request)
 	if fetch != nil && err == nil {
-		o.tiers.endFetch(fetch, object.Size)
+		o.tiers.endFetch(fetch, object.Size, time.Since(fetch.startedAt))
 	} else if fetch != nil {
-		o.tiers.endFetch(fetch, 0)
+		o.tiers.endFetch(fetch, 0, 0)
 	}
 	return object, err
 }

@@ -30,6 +30,7 @@ type tierQueue struct {
 type tieredFetch struct {
 	key          segment.Key
 	requestCount int
+	isEnded      bool
 	deadline     time.Time
 	// isUrgent, isLoad and startedAt are set before started is closed. A fetch is load if it is urgent or paced.
 	started          chan struct{}
@@ -44,20 +45,18 @@ func newTierQueue() *tierQueue {
 	return &tierQueue{window: newSpareWindow(), fetches: map[segment.Key]*tieredFetch{}}
 }
 
-// waitForStart returns when the object at key may be fetched. It calls getNeed at intervals.
-// Even after an error, the caller must call endFetch.
-func (q *tierQueue) waitForStart(ctx context.Context, key segment.Key, getNeed func() viewer.Need) (*tieredFetch, error) {
-	fetch := q.joinFetch(key)
+// waitForStart returns when fetch may start. It calls getNeed at intervals.
+func (q *tierQueue) waitForStart(ctx context.Context, fetch *tieredFetch, getNeed func() viewer.Need) error {
 	for !q.addNeed(fetch, getNeed()) {
 		select {
 		case <-fetch.started:
-			return fetch, nil
+			return nil
 		case <-ctx.Done():
-			return fetch, context.Cause(ctx)
+			return context.Cause(ctx)
 		case <-time.After(viewer.UpdateInterval):
 		}
 	}
-	return fetch, nil
+	return nil
 }
 
 func (q *tierQueue) hasFetch(key segment.Key) bool {
@@ -66,6 +65,7 @@ func (q *tierQueue) hasFetch(key segment.Key) bool {
 	return q.fetches[key] != nil
 }
 
+// joinFetch returns the fetch of the object at key. The caller must call endFetch.
 func (q *tierQueue) joinFetch(key segment.Key) *tieredFetch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -98,17 +98,19 @@ func (q *tierQueue) addNeed(fetch *tieredFetch, need viewer.Need) (isStarted boo
 	return !fetch.startedAt.IsZero()
 }
 
-// endFetch ends the part of one request in fetch. byteCount is the size of its segment, or zero if it has none.
-func (q *tierQueue) endFetch(fetch *tieredFetch, byteCount int) {
+// endFetch ends the part of one request in fetch, which has got byteCount bytes within latency, or none.
+func (q *tierQueue) endFetch(fetch *tieredFetch, byteCount int, latency time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if fetch.requestCount--; q.fetches[fetch.key] != fetch || byteCount == 0 && fetch.requestCount > 0 {
+	if fetch.requestCount--; fetch.isEnded || byteCount == 0 && fetch.requestCount > 0 {
 		return
 	}
-	delete(q.fetches, fetch.key)
+	if fetch.isEnded = true; q.fetches[fetch.key] == fetch {
+		delete(q.fetches, fetch.key)
+	}
 	q.removeWaitingLocked(fetch)
 	if byteCount > 0 {
-		q.window.addSample(fetchKind{fetch.isUrgent, fetch.isRemux.Load()}, time.Since(fetch.startedAt), byteCount, len(q.waiting) > 0)
+		q.window.addSample(fetchKind{fetch.isUrgent, fetch.isRemux.Load()}, latency, byteCount, len(q.waiting) > 0)
 	}
 	q.releaseSlotLocked(fetch)
 }

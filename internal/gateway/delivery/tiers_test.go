@@ -21,22 +21,27 @@ type fakeSource struct {
 	mutex                sync.Mutex
 	latency, serviceTime time.Duration
 	freeAt               time.Time
+	transferCount        int
 	lastIndex            atomic.Uint32
 }
 
 func (s *fakeSource) fetchSegment(ctx context.Context, queue *tierQueue, lead time.Duration) error {
-	fetch, err := queue.waitForStart(ctx, segment.Key{Index: s.lastIndex.Add(1)}, fixNeed(lead))
-	if err != nil {
-		queue.endFetch(fetch, 0)
+	fetch := queue.joinFetch(segment.Key{Index: s.lastIndex.Add(1)})
+	if err := queue.waitForStart(ctx, fetch, fixNeed(lead)); err != nil {
+		queue.endFetch(fetch, 0, 0)
 		return err
 	}
+	queue.endFetch(fetch, 1<<20, s.transferSegment())
+	return ctx.Err()
+}
+
+func (s *fakeSource) transferSegment() (delay time.Duration) {
 	s.mutex.Lock()
-	s.freeAt = time.Now().Add(max(time.Until(s.freeAt), 0) + s.serviceTime)
-	delay := time.Until(s.freeAt) + s.latency
+	s.freeAt, s.transferCount = time.Now().Add(max(time.Until(s.freeAt), 0)+s.serviceTime), s.transferCount+1
+	delay = time.Until(s.freeAt) + s.latency
 	s.mutex.Unlock()
 	time.Sleep(delay)
-	queue.endFetch(fetch, 1<<20)
-	return ctx.Err()
+	return delay
 }
 
 // runLoad gives each gateway a download, and all of them together urgent fetches for urgentShare of the source.
@@ -113,9 +118,9 @@ func TestFarAheadFetchesStartInTheOrderOfTheirDeadlinesAlthoughOthersHang(t *tes
 		queue, startedLeads := newTierQueue(), make(chan time.Duration, 100)
 		startFetch := func(ctx context.Context, lead time.Duration) {
 			go func() {
-				fetch, err := queue.waitForStart(ctx, segment.Key{Index: uint32(lead.Seconds())}, fixNeed(lead))
-				if err != nil {
-					queue.endFetch(fetch, 0)
+				fetch := queue.joinFetch(segment.Key{Index: uint32(lead.Seconds())})
+				if queue.waitForStart(ctx, fetch, fixNeed(lead)) != nil {
+					queue.endFetch(fetch, 0, 0)
 				} else {
 					startedLeads <- lead
 				}

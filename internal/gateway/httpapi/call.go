@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/credential/token"
+	"github.com/dimora/playhead/internal/gateway/delivery"
 	"github.com/dimora/playhead/internal/gateway/sessions"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
@@ -71,6 +72,9 @@ type call struct {
 	retryDelay time.Duration
 	// releaseDemand ends the demand of a held request.
 	releaseDemand func(sessions.Outcome)
+	// need is set by trackNeed, and linkSlot by waitForLink until the response starts.
+	need     *needTracker
+	linkSlot *delivery.LinkSlot
 }
 
 // literalQueryBytes matches the bytes that browsers send as they are, and for which url.ParseQuery drops a parameter.

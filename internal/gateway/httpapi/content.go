@@ -82,7 +82,7 @@ func (s *server) writeObject(c *call, key segment.Key, object *storeview.Object)
 		}
 	}()
 	openRequest := longpoll.StartResponse(c.request)
-	s.SendBudget.SetConnection(transfer, coalesce.GetConnection(openRequest))
+	s.SendBudget.SetConnection(transfer, coalesce.GetConnection(openRequest), c.trackResponse())
 
 	header := c.writer.Header()
 	header["Content-Type"], header["Accept-Ranges"] = contentTypes[key.Track.Kind()], acceptRanges

@@ -6,6 +6,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -28,35 +29,75 @@ func newSessionlessCache() *otter.Cache[sessionlessID, *sessionlessViewer] {
 	return otter.Must(&otter.Options[sessionlessID, *sessionlessViewer]{MaximumSize: maxSessionlessViewers})
 }
 
-// trackCopiedNeed returns the argument getNeed of delivery.Originals.FetchSegment. The caller must call endTracking.
-func (s *server) trackCopiedNeed(
-	c *call, key segment.Key, timeline segment.Timeline,
-) (getNeed func() viewer.Need, endTracking func()) {
-	useViewer := func(use func(now time.Duration, v *viewer.Viewer)) { s.useViewer(c, use) }
-	if c.session.Name == "" {
-		shared, _ := s.sessionless.ComputeIfAbsent(sessionlessID{c.session.Client, key.Title}, func() (*sessionlessViewer, bool) {
-			return &sessionlessViewer{viewer: viewer.New(nil, 0, 0, c.session.Client)}, false
-		})
-		useViewer = func(use func(now time.Duration, v *viewer.Viewer)) {
-			shared.mutex.Lock()
-			defer shared.mutex.Unlock()
-			use(time.Since(s.startedAt), shared.viewer)
-		}
-		useViewer(func(now time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(now, c.titleID, key) })
+// needTracker follows one request for a copied segment in its viewer.
+type needTracker struct {
+	useViewer func(use func(now time.Duration, v *viewer.Viewer))
+	key       segment.Key
+	timeline  segment.Timeline
+	hint      viewer.Hint
+	// request is nil until the first call of getNeed.
+	request *viewer.CopiedRequest
+}
+
+// trackNeed returns the tracker of the call, which requests the segment at key of timeline. endTracking ends it.
+func (s *server) trackNeed(c *call, key segment.Key, timeline segment.Timeline) *needTracker {
+	if c.need != nil {
+		return c.need
 	}
-	var request *viewer.CopiedRequest
-	return func() (need viewer.Need) {
-			hint := readHint(c)
-			useViewer(func(now time.Duration, v *viewer.Viewer) {
-				if request == nil {
-					request = v.OpenCopiedRequest(now, key, timeline, hint)
-				}
-				need = v.UpdateCopiedNeed(now, request)
-			})
-			return need
-		}, func() {
-			if request != nil {
-				useViewer(func(now time.Duration, v *viewer.Viewer) { v.CloseCopiedRequest(now, request) })
-			}
+	c.need = &needTracker{key: key, timeline: timeline, hint: readHint(c)}
+	if c.session.Name != "" {
+		c.need.useViewer = func(use func(now time.Duration, v *viewer.Viewer)) { s.useViewer(c, use) }
+		return c.need
+	}
+	shared, _ := s.sessionless.ComputeIfAbsent(sessionlessID{c.session.Client, key.Title}, func() (*sessionlessViewer, bool) {
+		return &sessionlessViewer{viewer: viewer.New(nil, 0, 0, c.session.Client)}, false
+	})
+	c.need.useViewer = func(use func(now time.Duration, v *viewer.Viewer)) {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
+		use(time.Since(s.startedAt), shared.viewer)
+	}
+	c.need.useViewer(func(now time.Duration, v *viewer.Viewer) { v.ObserveCopiedRequest(now, c.titleID, key) })
+	return c.need
+}
+
+func (t *needTracker) getNeed() (need viewer.Need) {
+	t.useViewer(func(now time.Duration, v *viewer.Viewer) {
+		if t.request == nil {
+			t.request = v.OpenCopiedRequest(now, t.key, t.timeline, t.hint)
 		}
+		need = v.UpdateCopiedNeed(now, t.request)
+	})
+	return need
+}
+
+// endTracking reverses trackNeed and waitForLink.
+func (c *call) endTracking() {
+	if c.need != nil && c.need.request != nil {
+		c.need.useViewer(func(now time.Duration, v *viewer.Viewer) { v.CloseCopiedRequest(now, c.need.request) })
+	}
+	if c.linkSlot != nil {
+		c.linkSlot.Release()
+	}
+	c.need, c.linkSlot = nil, nil
+}
+
+// waitForLink holds a far-ahead request for a copied segment, even a cached one, while the outbound link has no spare capacity.
+func (s *server) waitForLink(c *call, key segment.Key) error {
+	if !key.Track.IsCopied() || !s.SendBudget.IsLinkCongested() {
+		return nil
+	}
+	manifest, track, err := s.findSegment(c, key)
+	if err == nil {
+		c.linkSlot, err = s.originals.WaitForLink(c.getContext(), s.trackNeed(c, key, manifest.GetTimeline(track)).getNeed)
+	}
+	return err
+}
+
+// trackResponse passes the call's slot, if it has one, on to its response.
+func (c *call) trackResponse() (tracking sendbudget.Tracking) {
+	if c.linkSlot != nil {
+		tracking, c.linkSlot = c.linkSlot.StartResponse(), nil
+	}
+	return tracking
 }

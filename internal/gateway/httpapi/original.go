@@ -46,8 +46,7 @@ func (s *server) fetchCopiedSegment(c *call, title *storeview.Title, key segment
 	if canMove && (!c.heldAt.IsZero() || title.HasDigestRecords()) {
 		c.cancelAfter(s.GetWorkerLinkContext(), ErrNoWorker)
 	}
-	getNeed, endTracking := s.trackCopiedNeed(c, key, manifest.GetTimeline(track))
-	defer endTracking()
+	getNeed := s.trackNeed(c, key, manifest.GetTimeline(track)).getNeed
 	return s.originals.FetchSegment(c.getContext(), title, c.titleID, key, manifest.Manifest, getNeed)
 }
 

@@ -53,7 +53,11 @@ func (s *server) getSegment(c *call) error {
 	}
 	title := s.View.AcquireTitle(c.titleID, key.Title)
 	defer title.Release()
+	defer c.endTracking()
 	c.trace.EnterStage(stage.Fetch)
+	if err := s.waitForLink(c, key); err != nil {
+		return err
+	}
 	object, err := s.fetchSegment(c, title, key)
 	if err != nil {
 		if !c.heldAt.IsZero() || key.Track.IsCopied() {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ const (
 	unitBytes = 128 << 10
 	// The link is busy if the machine's own queues hold packets of minQueuedConnections.
 	minQueuedConnections = 3
+	// The link counts as congested for congestionLifetime after it was busy in minBusyTickCount consecutive ticks.
+	minBusyTickCount, congestionLifetime = 3, 30 * time.Second
 )
 
 // egressMonitor is guarded by Budget.mutex.
@@ -25,43 +28,85 @@ type egressMonitor struct {
 	// meter is nil until MeasureEgress runs.
 	meter *capacity.Meter
 	// open holds the latest response of each connection that may not have arrived yet.
-	open map[*net.TCPConn]capacity.Operation
+	open map[*net.TCPConn]*openResponse
 }
 
-func (m *egressMonitor) addResponseLocked(connection *net.TCPConn, byteCount int) {
-	if m.meter != nil && connection != nil && byteCount >= unitBytes {
-		if previous, isOpen := m.open[connection]; isOpen {
-			m.meter.EndOperation(previous, true)
+type openResponse struct {
+	Tracking
+	byteCount int
+	// operation is unset for a spare response.
+	operation capacity.Operation
+}
+
+// Tracking selects how a response counts for the outbound link.
+type Tracking struct {
+	// IsSpare keeps the response out of the meter.
+	IsSpare bool
+	// OnArrival, if set, is called once, when the response no longer waits for the link.
+	// measuredBytes is zero if its time says nothing about the link. OnArrival must not call the Budget.
+	OnArrival func(measuredBytes int)
+}
+
+func (m *egressMonitor) addResponseLocked(connection *net.TCPConn, byteCount int, tracking Tracking) {
+	if m.meter == nil || connection == nil || byteCount < unitBytes {
+		if tracking.OnArrival != nil {
+			tracking.OnArrival(0)
 		}
-		m.open[connection] = m.meter.StartWeightedOperation(byteCount / unitBytes)
+		return
 	}
+	m.endResponseLocked(connection)
+	response := &openResponse{Tracking: tracking, byteCount: byteCount}
+	if m.open[connection] = response; !tracking.IsSpare {
+		response.operation = m.meter.StartWeightedOperation(byteCount / unitBytes)
+	}
+}
+
+func (m *egressMonitor) endResponseLocked(connection *net.TCPConn) {
+	response := m.open[connection]
+	if delete(m.open, connection); response != nil && !response.IsSpare {
+		m.meter.EndOperation(response.operation, true)
+	}
+	if response != nil && response.OnArrival != nil {
+		response.OnArrival(response.byteCount)
+	}
+}
+
+// IsLinkCongested reports whether responses have recently queued for the gateway's own link.
+func (b *Budget) IsLinkCongested() bool {
+	congestedAt := b.congestedAt.Load()
+	return congestedAt != nil && time.Since(*congestedAt) < congestionLifetime
 }
 
 // MeasureEgress counts each response as an operation of meter, until ctx is done. A write ends when the kernel has the bytes, so
 // an operation lasts until they are acknowledged, but only while the gateway's own link is busy: a slow client is no saturation.
 func (b *Budget) MeasureEgress(ctx context.Context, meter *capacity.Meter) {
 	b.mutex.Lock()
-	b.egress = egressMonitor{meter, map[*net.TCPConn]capacity.Operation{}}
+	b.egress = egressMonitor{meter, map[*net.TCPConn]*openResponse{}}
 	b.mutex.Unlock()
-	for wait.Sleep(ctx, capacity.TickInterval) == nil {
+	for busyTickCount := 0; wait.Sleep(ctx, capacity.TickInterval) == nil; {
 		b.mutex.Lock()
 		ended := maps.Clone(b.egress.open)
 		b.mutex.Unlock()
 		if isLinkBusy(ended) {
-			maps.DeleteFunc(ended, func(connection *net.TCPConn, _ capacity.Operation) bool { return readTCPInfo(connection).Unacked > 0 })
+			maps.DeleteFunc(ended, func(connection *net.TCPConn, _ *openResponse) bool { return readTCPInfo(connection).Unacked > 0 })
+			busyTickCount++
+		} else {
+			busyTickCount = 0
+		}
+		if busyTickCount >= minBusyTickCount {
+			b.congestedAt.Store(new(time.Now()))
 		}
 		b.mutex.Lock()
-		for connection, operation := range ended {
-			if b.egress.open[connection] == operation {
-				meter.EndOperation(operation, true)
-				delete(b.egress.open, connection)
+		for connection, response := range ended {
+			if b.egress.open[connection] == response {
+				b.egress.endResponseLocked(connection)
 			}
 		}
 		b.mutex.Unlock()
 	}
 }
 
-func isLinkBusy(open map[*net.TCPConn]capacity.Operation) bool {
+func isLinkBusy(open map[*net.TCPConn]*openResponse) bool {
 	queuedCount := 0
 	for connection := range open {
 		if countQueuedBytes(connection) > 0 {

@@ -1,6 +1,7 @@
 package sendbudget
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -19,4 +20,18 @@ func TestSlowClientsDoNotFillTheEgress(t *testing.T) {
 	time.Sleep(5 * capacity.TickInterval)
 	require.Equal(t, capacity.Free, meter.GetState(0))
 	require.Equal(t, capacity.Full, meter.GetState(0.99), "the responses count as load")
+}
+
+func TestEachResponseArrivesOnceAndASpareOneIsNoLoad(t *testing.T) {
+	monitor, connection := egressMonitor{&capacity.Meter{}, map[*net.TCPConn]*openResponse{}}, &net.TCPConn{}
+	var arrivedBytes []int
+	tracking := Tracking{IsSpare: true, OnArrival: func(measuredBytes int) { arrivedBytes = append(arrivedBytes, measuredBytes) }}
+	for _, byteCount := range []int{unitBytes - 1, 100 * unitBytes, 200 * unitBytes} {
+		monitor.addResponseLocked(connection, byteCount, tracking)
+	}
+	require.Equal(t, capacity.Free, monitor.meter.GetState(1))
+	for range 2 {
+		monitor.endResponseLocked(connection)
+	}
+	require.Equal(t, []int{0, 100 * unitBytes, 200 * unitBytes}, arrivedBytes)
 }

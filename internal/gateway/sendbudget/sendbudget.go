@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,8 +29,9 @@ const (
 
 // Budget counts each distinct body once, however many responses send it. It is safe for concurrent use.
 type Budget struct {
-	maxBytes int64
-	egress   egressMonitor
+	maxBytes    int64
+	egress      egressMonitor
+	congestedAt atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	usedBytes int64
@@ -71,11 +73,11 @@ func (b *Budget) StartTransfer(body []byte) *Transfer {
 }
 
 // SetConnection names the connection that is closed if transfer stalls.
-func (b *Budget) SetConnection(transfer *Transfer, connection *net.TCPConn) {
+func (b *Budget) SetConnection(transfer *Transfer, connection *net.TCPConn, tracking Tracking) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	transfer.connection = connection
-	b.egress.addResponseLocked(connection, len(transfer.body))
+	b.egress.addResponseLocked(connection, len(transfer.body), tracking)
 }
 
 // EndTransfer releases a result of StartTransfer.

@@ -25,7 +25,7 @@ func startSending(t *testing.T, budget *Budget, readBytes int64) (net.Conn, <-ch
 	require.NoError(t, err)
 	body, results := make([]byte, bodyBytes), make(chan error, 1)
 	transfer := budget.StartTransfer(body)
-	budget.SetConnection(transfer, server)
+	budget.SetConnection(transfer, server, Tracking{})
 	require.NotNil(t, transfer)
 	go func() {
 		defer server.Close()
