@@ -34,6 +34,10 @@ const (
 	expectedRemuxTime = 240 * time.Millisecond
 	// A request that found no hedge credit moves to the next worker after timeoutLatencyRatio times the mean latency.
 	timeoutLatencyRatio, minRequestTimeout = 10, 1500 * time.Millisecond
+	// timeoutsPerSecond is the rate of Pool.timeoutBudget.
+	timeoutsPerSecond = 2
+	// A request leaves a stalled worker from minStalledWait on. That and its timeout are checked at timeoutCheckInterval.
+	minStalledWait, timeoutCheckInterval = 750 * time.Millisecond, 250 * time.Millisecond
 	// A mean of slowTransferTime for the bodies of all responses shows that the gateway's own link or CPU is their limit.
 	slowTransferTime = 100 * time.Millisecond
 	// slowStartRoundCount is the number of round trips that TCP needs for a usual segment on an idle network.
@@ -244,6 +248,28 @@ func (c *remuxCall) isUnhedged() bool {
 	return len(c.asked) == len(c.failures)+c.declineCount+1 && c.selectPreferredWorker() != nil
 }
 
+// shouldLeave reports whether the request that member got at startTime should move to the next worker.
+// A delay of the store or the source holds later requests too, and another worker would only repeat the work.
+func (c *remuxCall) shouldLeave(member *worker, startTime time.Time, timeout time.Duration) bool {
+	if c.waitsForOwnLink() {
+		return false
+	} else if c.pool.isStalled(member) && c.hasUnstalledAlternative() {
+		return true
+	}
+	latest := c.pool.latestAnsweredStart.Load()
+	isOvertaken := latest != nil && latest.Sub(startTime) > timeout/3
+	return time.Since(startTime) >= timeout && c.isUnhedged() && (isOvertaken || c.pool.timeoutBudget.TakeCredit(1) > 0)
+}
+
+// hasUnstalledAlternative is false while a hedge is in progress on a worker that is not stalled.
+func (c *remuxCall) hasUnstalledAlternative() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := c.selectPreferredWorker()
+	return next != nil && !c.pool.isStalled(next) &&
+		!slices.ContainsFunc(c.unanswered, func(sent sentRequest) bool { return !c.pool.isStalled(sent.member) })
+}
+
 // buildRequest lets a worker decline unless an earlier one was slow or has failed.
 func (c *remuxCall) buildRequest() *workerpb.RemuxRequest {
 	c.mutex.Lock()
@@ -302,14 +328,17 @@ func (c *remuxCall) sendRequest(ctx context.Context, member *worker) (response *
 		}
 		// The repeated wait of a stalled title says nothing about the worker.
 		if !response.GetIsDeclined() && (!wasStalled || len(response.GetSegments()) > 0) {
-			c.pool.recordLatency(member, time.Since(startTime))
+			if c.pool.recordLatency(member, time.Since(startTime)); response != nil {
+				c.pool.recordAnswer(startTime, len(response.GetSegments()) > 0)
+			}
 		}
 	}()
 	timeout := max(timeoutLatencyRatio*time.Duration(c.pool.meanLatency.Load()), minRequestTimeout)
-	defer time.AfterFunc(timeout, func() {
-		if c.isUnhedged() && !c.waitsForOwnLink() {
-			cancel()
+	defer time.AfterFunc(minStalledWait, func() {
+		for ctx.Err() == nil && !c.shouldLeave(member, startTime, timeout) {
+			_ = wait.Sleep(ctx, timeoutCheckInterval)
 		}
+		cancel()
 	}).Stop()
 	var hasResponse atomic.Bool
 	permit, err := member.callPermits.AcquirePermit(ctx, c.key.Title, 1, func() time.Duration {

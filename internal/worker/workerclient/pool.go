@@ -54,6 +54,10 @@ type Pool struct {
 	// meanLatency and meanTransferTime are moving averages over the calls to all workers, in nanoseconds.
 	meanLatency, meanTransferTime atomic.Int64
 	remuxHedging                  hedge.Policy
+	// timeoutBudget bounds the requests that time out while no later one is answered.
+	timeoutBudget hedge.Policy
+	// latestAnsweredStart is the latest start of a request that has got its segments.
+	latestAnsweredStart atomic.Pointer[time.Time]
 	// minRoundTrip is the least time outside a worker until the first byte of a response, in nanoseconds, or zero.
 	minRoundTrip atomic.Int64
 	// silentCheckCount is the number of calls of CheckContact since the last response of any worker.
@@ -93,7 +97,7 @@ func NewPool(transport rpc.Transport, unsealer Unsealer, logger *slog.Logger) *P
 	return &Pool{
 		transport: transport, unsealer: unsealer, logger: logger, workers: map[string]*worker{},
 		gatewayIndex: rand.IntN(assumedGatewayCount), gatewayCount: assumedGatewayCount,
-		dialWarnings: rate.Sometimes{Interval: time.Minute},
+		dialWarnings: rate.Sometimes{Interval: time.Minute}, timeoutBudget: hedge.Policy{CreditPerSecond: timeoutsPerSecond},
 		failedWorkers: otter.Must(&otter.Options[segment.Key, []*worker]{
 			MaximumSize: maxFailedSegments, ExpiryCalculator: otter.ExpiryWriting[segment.Key, []*worker](failureLifetime),
 		}),

@@ -35,15 +35,25 @@ type stalledRequest struct {
 	answerCount int64
 }
 
-// selectWorker returns one of the two reachable workers outside excluded with the highest rendezvous weights, or nil.
+// selectWorker returns a reachable worker outside excluded, or nil. It returns a stalled one only if all are stalled.
 func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) *worker {
+	isAllowed := func(candidate *worker) bool { return candidate.isReachable() && !slices.Contains(excluded, candidate) }
+	isPreferred := func(candidate *worker) bool { return isAllowed(candidate) && !p.isStalled(candidate) }
+	if member := p.selectAmong(routingHash, isPreferred); member != nil {
+		return member
+	}
+	return p.selectAmong(routingHash, isAllowed)
+}
+
+// selectAmong returns one of the two allowed workers with the highest rendezvous weights, or nil.
+func (p *Pool) selectAmong(routingHash uint64, isAllowed func(*worker) bool) *worker {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	var first, second *worker
 	var firstWeight, secondWeight uint64
 	for _, candidate := range p.workers {
 		switch weight := rendezvous.ComputeWeight(candidate.addressHash, routingHash); {
-		case weight < secondWeight || !candidate.isReachable() || slices.Contains(excluded, candidate):
+		case weight < secondWeight || !isAllowed(candidate):
 		case weight < firstWeight:
 			second, secondWeight = candidate, weight
 		default:
@@ -56,10 +66,23 @@ func (p *Pool) selectWorker(routingHash uint64, excluded []*worker) *worker {
 	return first
 }
 
-func (p *Pool) estimateLatency(member *worker) time.Duration {
-	if stall := member.latestStall.Load(); stall != nil && stall.answerCount == member.answerCount.Load() &&
+// getStallTime returns the wait of the request that shows that w is stalled, or zero.
+func (w *worker) getStallTime() time.Duration {
+	if stall := w.latestStall.Load(); stall != nil && stall.answerCount == w.answerCount.Load() &&
 		time.Since(stall.measuredAt) < stallLifetime {
 		return stall.latency
+	}
+	return 0
+}
+
+// isStalled is false once the other workers are about as slow, so that member gets requests if its capacity is needed.
+func (p *Pool) isStalled(member *worker) bool {
+	return member.getStallTime() > spillLatencyRatio*time.Duration(p.meanLatency.Load())+spillMargin
+}
+
+func (p *Pool) estimateLatency(member *worker) time.Duration {
+	if stallTime := member.getStallTime(); stallTime > 0 {
+		return stallTime
 	}
 	if sample := member.latestCall.Load(); sample != nil && time.Since(sample.measuredAt) < sampleLifetime+sample.latency {
 		return sample.latency
@@ -71,7 +94,15 @@ func (p *Pool) estimateLatency(member *worker) time.Duration {
 func (p *Pool) recordLatency(member *worker, latency time.Duration) {
 	estimate := p.estimateLatency(member)
 	member.latestCall.Store(&latencySample{latency: estimate + (latency-estimate)/workerSampleCount, measuredAt: time.Now()})
-	addSample(&p.meanLatency, latency)
+}
+
+// recordAnswer follows the response to a request that started at startTime. Requests without one
+// do not count for meanLatency, or a lost zone would raise the timeouts by which its workers are left.
+func (p *Pool) recordAnswer(startTime time.Time, hasSegments bool) {
+	addSample(&p.meanLatency, time.Since(startTime))
+	if latest := p.latestAnsweredStart.Load(); hasSegments && (latest == nil || startTime.After(*latest)) {
+		p.latestAnsweredStart.CompareAndSwap(latest, &startTime)
+	}
 }
 
 func addSample(mean *atomic.Int64, sample time.Duration) {
