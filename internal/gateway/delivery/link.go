@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/dimora/playhead/internal/gateway/sendbudget"
 	"github.com/dimora/playhead/internal/gateway/viewer"
 )
 
@@ -25,12 +24,10 @@ func (o *Originals) WaitForLink(ctx context.Context, getNeed func() viewer.Need)
 	return slot, nil
 }
 
-// StartResponse keeps the slot until its response has left the link.
-func (s *LinkSlot) StartResponse() sendbudget.Tracking {
+// StartResponse keeps the slot until the call of onArrival, as a sendbudget.Tracking.OnArrival.
+func (s *LinkSlot) StartResponse() (onArrival func(measuredBytes int)) {
 	startedAt := time.Now()
-	return sendbudget.Tracking{IsSpare: !s.fetch.isLoad, OnArrival: func(measuredBytes int) {
-		s.queue.endFetch(s.fetch, measuredBytes, time.Since(startedAt))
-	}}
+	return func(measuredBytes int) { s.queue.endFetch(s.fetch, measuredBytes, time.Since(startedAt)) }
 }
 
 // Release ends a slot that has had no response.

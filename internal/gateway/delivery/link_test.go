@@ -22,9 +22,9 @@ func TestDownloadLeavesLittleQueueOnACongestedLink(t *testing.T) {
 			connections.Go(func() {
 				for ctx.Err() == nil {
 					if slot, err := originals.WaitForLink(ctx, func() viewer.Need { return viewer.Need{Lead: time.Hour} }); err == nil {
-						tracking := slot.StartResponse()
+						onArrival := slot.StartResponse()
 						link.transferSegment()
-						tracking.OnArrival(1 << 20)
+						onArrival(1 << 20)
 					}
 				}
 			})
@@ -34,7 +34,7 @@ func TestDownloadLeavesLittleQueueOnACongestedLink(t *testing.T) {
 			startTime := time.Now()
 			slot, err := originals.WaitForLink(ctx, fixNeed(0))
 			require.NoError(t, err)
-			require.False(t, slot.StartResponse().IsSpare)
+			slot.Release()
 			link.transferSegment()
 			require.Less(t, time.Since(startTime), time.Second)
 		}

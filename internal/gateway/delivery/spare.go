@@ -63,9 +63,12 @@ func (w *spareWindow) addSample(kind fetchKind, latency time.Duration, byteCount
 	if w.latencies[kind] == nil {
 		w.latencies[kind] = &latencyFilter{}
 	}
-	w.latencies[kind].addSample(latencySample{time.Duration(float64(latency) / max(float64(byteCount)/sampleBytes, 1)), now})
+	filter, scaled := w.latencies[kind], time.Duration(float64(latency)/max(float64(byteCount)/sampleBytes, 1))
+	filter.addSample(latencySample{scaled, now})
 	w.meanLatency.AddSample(max(latency, time.Millisecond).Seconds(), maxSampleCount)
-	if change := max(windowGain*(1-w.computeDelayRatio(now)), -maxWindowLoss); change < 0 || isLimiting {
+	// The medians lag, so a fetch that was delayed itself does not raise the size.
+	change := max(windowGain*(1-w.computeDelayRatio(now)), -maxWindowLoss)
+	if change < 0 || isLimiting && filter.computeDelayRatio(scaled) < 1 {
 		w.size = max(w.size*(1+change*min(now.Sub(w.updatedAt).Seconds()/w.meanLatency.Mean, 1)), minWindowSize)
 	}
 	w.updatedAt = now
@@ -93,11 +96,15 @@ func (w *spareWindow) advancePeriod(now time.Time) {
 func (w *spareWindow) computeDelayRatio(now time.Time) (ratio float64) {
 	for _, filter := range w.latencies {
 		if index := len(filter.samples) - minSampleCount; index >= 0 && now.Sub(filter.samples[index].endedAt) < sampleLifetime {
-			base := selectLowerKnown(selectLowerKnown(filter.minMedians[0], filter.minMedians[1]), filter.median)
-			ratio = max(ratio, float64(filter.median-base)/float64(max(minAllowedDelay, base/allowedDelayDivisor)))
+			ratio = max(ratio, filter.computeDelayRatio(filter.median))
 		}
 	}
 	return ratio
+}
+
+func (f *latencyFilter) computeDelayRatio(latency time.Duration) float64 {
+	base := selectLowerKnown(selectLowerKnown(f.minMedians[0], f.minMedians[1]), f.median)
+	return float64(latency-base) / float64(max(minAllowedDelay, base/allowedDelayDivisor))
 }
 
 func (f *latencyFilter) addSample(added latencySample) {

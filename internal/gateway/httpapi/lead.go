@@ -37,6 +37,8 @@ type needTracker struct {
 	hint      viewer.Hint
 	// request is nil until the first call of getNeed.
 	request *viewer.CopiedRequest
+	// isSpare means that the latest need was neither urgent nor paced.
+	isSpare bool
 }
 
 // trackNeed returns the tracker of the call, which requests the segment at key of timeline. endTracking ends it.
@@ -68,6 +70,7 @@ func (t *needTracker) getNeed() (need viewer.Need) {
 		}
 		need = v.UpdateCopiedNeed(now, t.request)
 	})
+	t.isSpare = need.Lead > viewer.MaxUrgentLead && !need.IsPaced
 	return need
 }
 
@@ -97,7 +100,8 @@ func (s *server) waitForLink(c *call, key segment.Key) error {
 // trackResponse passes the call's slot, if it has one, on to its response.
 func (c *call) trackResponse() (tracking sendbudget.Tracking) {
 	if c.linkSlot != nil {
-		tracking, c.linkSlot = c.linkSlot.StartResponse(), nil
+		tracking.OnArrival, c.linkSlot = c.linkSlot.StartResponse(), nil
 	}
+	tracking.IsSpare = c.need != nil && c.need.isSpare
 	return tracking
 }

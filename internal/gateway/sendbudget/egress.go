@@ -19,8 +19,8 @@ const (
 	unitBytes = 128 << 10
 	// The link is busy if the machine's own queues hold packets of minQueuedConnections.
 	minQueuedConnections = 3
-	// The link counts as congested for congestionLifetime after it was busy in minBusyTickCount consecutive ticks.
-	minBusyTickCount, congestionLifetime = 3, 30 * time.Second
+	// The link counts as congested for congestionLifetime after it was busy.
+	congestionLifetime = 30 * time.Second
 )
 
 // egressMonitor is guarded by Budget.mutex.
@@ -83,17 +83,12 @@ func (b *Budget) MeasureEgress(ctx context.Context, meter *capacity.Meter) {
 	b.mutex.Lock()
 	b.egress = egressMonitor{meter, map[*net.TCPConn]*openResponse{}}
 	b.mutex.Unlock()
-	for busyTickCount := 0; wait.Sleep(ctx, capacity.TickInterval) == nil; {
+	for wait.Sleep(ctx, capacity.TickInterval) == nil {
 		b.mutex.Lock()
 		ended := maps.Clone(b.egress.open)
 		b.mutex.Unlock()
 		if isLinkBusy(ended) {
 			maps.DeleteFunc(ended, func(connection *net.TCPConn, _ *openResponse) bool { return readTCPInfo(connection).Unacked > 0 })
-			busyTickCount++
-		} else {
-			busyTickCount = 0
-		}
-		if busyTickCount >= minBusyTickCount {
 			b.congestedAt.Store(new(time.Now()))
 		}
 		b.mutex.Lock()
