@@ -1026,7 +1026,9 @@ type NodeState struct {
 	// The segment.Lineage at applied_index.
 	Epochs []uint32 `protobuf:"fixed32,53,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// The node's wall clock.
-	UnixTimeUs    int64 `protobuf:"varint,54,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	UnixTimeUs int64 `protobuf:"varint,54,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	// The node's lag_seconds is well above that of most others, so commits, look-ups and watches should prefer those.
+	IsLagging     bool `protobuf:"varint,55,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1308,13 @@ func (x *NodeState) GetUnixTimeUs() int64 {
 	return 0
 }
 
+func (x *NodeState) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
 type ColdTierState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node has found the marker of the store's cold tier.
@@ -1412,7 +1421,9 @@ type NodeLoad struct {
 	// The bytes of the consensus messages that this node receives.
 	ConsensusBytesPerSecond float32 `protobuf:"fixed32,7,opt,name=consensus_bytes_per_second,json=consensusBytesPerSecond,proto3" json:"consensus_bytes_per_second,omitempty"`
 	// The age of the oldest disk write or proposal that is in progress.
-	StallSeconds  float32 `protobuf:"fixed32,8,opt,name=stall_seconds,json=stallSeconds,proto3" json:"stall_seconds,omitempty"`
+	StallSeconds float32 `protobuf:"fixed32,8,opt,name=stall_seconds,json=stallSeconds,proto3" json:"stall_seconds,omitempty"`
+	// The time by which the node's index, or its oldest proposal, is behind the leader.
+	LagSeconds    float32 `protobuf:"fixed32,9,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1510,13 @@ func (x *NodeLoad) GetConsensusBytesPerSecond() float32 {
 func (x *NodeLoad) GetStallSeconds() float32 {
 	if x != nil {
 		return x.StallSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetLagSeconds() float32 {
+	if x != nil {
+		return x.LagSeconds
 	}
 	return 0
 }
@@ -2001,7 +2019,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xa5\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xc4\n" +
 	"\n" +
 	"\tNodeState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x123\n" +
@@ -2050,7 +2068,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x04zone\x184 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06epochs\x185 \x03(\aR\x06epochs\x12 \n" +
 	"\funix_time_us\x186 \x01(\x03R\n" +
-	"unixTimeUs\"\xd9\x01\n" +
+	"unixTimeUs\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x187 \x01(\bR\tisLagging\"\xd9\x01\n" +
 	"\rColdTierState\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vis_writable\x18\x02 \x01(\bR\n" +
@@ -2061,7 +2081,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
 	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\x12%\n" +
-	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\x9d\x03\n" +
+	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\xbe\x03\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -2070,7 +2090,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\rwrite_seconds\x18\x05 \x01(\x02R\fwriteSeconds\x12#\n" +
 	"\rqueue_seconds\x18\x06 \x01(\x02R\fqueueSeconds\x12;\n" +
 	"\x1aconsensus_bytes_per_second\x18\a \x01(\x02R\x17consensusBytesPerSecond\x12#\n" +
-	"\rstall_seconds\x18\b \x01(\x02R\fstallSeconds\"\xa8\x01\n" +
+	"\rstall_seconds\x18\b \x01(\x02R\fstallSeconds\x12\x1f\n" +
+	"\vlag_seconds\x18\t \x01(\x02R\n" +
+	"lagSeconds\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +

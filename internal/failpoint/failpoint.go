@@ -98,6 +98,7 @@ const (
 	StartedNodeTrustsAnySender  Name = "started-node-trusts-any-sender"
 	StartingNodeTrustsAnySender Name = "starting-node-trusts-any-sender"
 	LeaderIgnoresApplyStall     Name = "leader-ignores-apply-stall"
+	LagIgnoresIndex             Name = "lag-ignores-index"
 	ErasureWaitsForAnyPoll      Name = "erasure-waits-for-any-poll"
 	SnapshotWaitsForAnySource   Name = "snapshot-waits-for-any-source"
 	SilenceEndsTransfer         Name = "silence-ends-transfer"

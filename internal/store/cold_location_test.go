@@ -186,7 +186,7 @@ func TestPartialPackOfALostNodeIsDeletedAlsoIfItAppearsAfterAPurge(t *testing.T)
 	c.setMinFreePercent(100)
 	var partialPaths []string
 	c.waitUntil(func() bool { partialPaths = listPackFiles(directory); return len(partialPaths) > 0 }, "the upload has begun")
-	mover := c.nodes[placement.RotateByKey([]model.NodeID{1, 2, 3}, segment.Key{Title: entries[0].Key.Title})[0]-1]
+	mover := c.nodes[placement.OrderByKey([]model.NodeID{1, 2, 3}, segment.Key{Title: entries[0].Key.Title})[0]-1]
 	stopNodes(mover)
 	links.secondsPerByte.Store(0.0)
 	// A node that is killed or paused cannot delete its partial upload.

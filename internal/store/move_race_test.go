@@ -34,7 +34,7 @@ func TestMoveThatLosesToAnotherOwnerIsNoFailure(t *testing.T) {
 	var owners []model.NodeID
 	for leader := c.listLeaderFirst()[0]; owners == nil || owners[2] != leader.config.ID; {
 		titleID += "a"
-		owners = placement.RotateByKey([]model.NodeID{1, 2, 3}, segment.Key{Title: newTitle(titleID).TitleVersion})
+		owners = placement.OrderByKey([]model.NodeID{1, 2, 3}, segment.Key{Title: newTitle(titleID).TitleVersion})
 	}
 	entries := c.publishTitle(titleID, 6*len(segmentSizes))
 	c.waitHealthy()

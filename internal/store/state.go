@@ -117,6 +117,8 @@ func (s *server) collectState() *storepb.NodeState {
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
 	state.Load.StallSeconds = float32(
 		max(status.WriteStall, status.ApplyStall, status.ProposalStall, s.shards.GetWriteStall()).Seconds())
+	state.Load.LagSeconds = float32(max(status.Lag, status.ProposalStall).Seconds())
+	state.IsLagging = s.lag.updateVerdict(state, s.writer.Pool.GetMembers())
 	state.HasStalledReads = s.shards.GetReadStall() > maxReadStall
 	state.DiskFault = s.describeDiskFault(status)
 	state.Repair.IsComplete = state.Repair.IsComplete && state.DiskFault == ""

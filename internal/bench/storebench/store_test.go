@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dimora/playhead/client"
 	"github.com/dimora/playhead/internal/localcluster"
 	"github.com/dimora/playhead/internal/store/admin"
 	"github.com/dimora/playhead/internal/store/model"
@@ -142,19 +141,17 @@ func BenchmarkFailure(b *testing.B) {
 		b.Run(fault.name, func(b *testing.B) {
 			c, content := startCluster(b), newPayload(videoSize)
 			worker := c.newClient()
-			status, err := c.newClient().GetStatus(b.Context())
-			require.NoError(b, err)
-			leader := slices.IndexFunc(status.Members, func(member client.StoreMember) bool { return member.IsLeader })
+			processes := c.listLeaderFirst()
 			time.AfterFunc(time.Second, func() {
 				for offset := range fault.count {
-					_ = c.processes[(leader+fault.leaderOffset+offset)%len(c.nodes)].Signal(fault.signal)
+					_ = processes[fault.leaderOffset+offset].Signal(fault.signal)
 				}
 			})
 			reportLatencies(b, runAtRate(b, count, perSecond, func(number int) error {
 				return content.publishObject(b.Context(), worker, number)
 			}))
 			runConcurrently(b, count, 8, func(number int) error { return content.getObject(b.Context(), worker, number) })
-			survivor, err := localcluster.ScrapeMetrics(b.Context(), c.nodes[(leader+len(c.nodes)-1)%len(c.nodes)])
+			survivor, err := localcluster.ScrapeMetrics(b.Context(), c.nodes[slices.Index(c.processes, processes[len(processes)-1])])
 			require.NoError(b, err)
 			b.ReportMetric(survivor["playhead_store_shard_bytes"]/1e6, "MB/survivor")
 		})

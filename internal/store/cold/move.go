@@ -218,7 +218,7 @@ func (t *Tier) ownsTitle(title segment.TitleVersion, nodes model.NodeSet) bool {
 // selectOwner returns one of candidates, or 0 if none is among members. Its order does not depend on
 // candidates, so the first live member owns the title even if the nodes reach different peers.
 func selectOwner(title segment.TitleVersion, members, candidates model.NodeSet) model.NodeID {
-	for _, id := range placement.RotateByKey(members.ListIDs(), segment.Key{Title: title}) {
+	for _, id := range placement.OrderByKey(members.ListIDs(), segment.Key{Title: title}) {
 		if candidates.Contains(id) {
 			return id
 		}

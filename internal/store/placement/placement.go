@@ -4,18 +4,26 @@ package placement
 import (
 	"slices"
 
+	"github.com/dimora/playhead/internal/rendezvous"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// RotateByKey returns a copy of members, rotated by a hash of key. Every process
-// derives the same order, so a read starts at the node that coordinated the publish.
-func RotateByKey[Element any](members []Element, key segment.Key) []Element {
+// OrderByKey returns a copy of members in an order that depends only on key. Every process derives the same order, so a
+// read starts at a node that has a copy. The keys of a title take turns in the first position. The other positions are
+// shuffled, so the load of a member that is left out spreads evenly over all others.
+func OrderByKey[Element any](members []Element, key segment.Key) []Element {
 	if len(members) == 0 {
 		return nil
 	}
-	first := (key.Title.TitleHash + uint64(key.Track) + uint64(key.Index)) % uint64(len(members))
-	return slices.Concat(members[first:], members[:first])
+	keyHash := key.Title.TitleHash + uint64(key.Track) + uint64(key.Index)
+	first := keyHash % uint64(len(members))
+	ordered := slices.Concat(members[first:], members[:first])
+	for last := len(ordered) - 1; last > 1; last-- {
+		other := 1 + rendezvous.ComputeWeight(uint64(last), keyHash)%uint64(last)
+		ordered[last], ordered[other] = ordered[other], ordered[last]
+	}
+	return ordered
 }
 
 // Policy holds everything that placements depend on.
@@ -62,10 +70,10 @@ func (p Policy) PlanCode(
 
 // ListCopyCandidates returns the nodes that may get a whole copy of the object at key, most preferred first.
 func (p Policy) ListCopyCandidates(key segment.Key, previous model.Placement) []model.NodeID {
-	candidates := RotateByKey((p.Active &^ p.NearlyFull).ListIDs(), key)
-	candidates = append(candidates, RotateByKey((p.Active&p.NearlyFull&^p.Full).ListIDs(), key)...)
+	candidates := OrderByKey((p.Active &^ p.NearlyFull).ListIDs(), key)
+	candidates = append(candidates, OrderByKey((p.Active&p.NearlyFull&^p.Full).ListIDs(), key)...)
 	if previous.DataShardCount == 1 {
-		candidates = append(candidates, RotateByKey((p.Active&p.Full&previous.GetNodes()).ListIDs(), key)...)
+		candidates = append(candidates, OrderByKey((p.Active&p.Full&previous.GetNodes()).ListIDs(), key)...)
 	}
 	return candidates
 }
@@ -75,7 +83,7 @@ func (p Policy) FindRepairOwner(key segment.Key) model.NodeID {
 	if p.Active == 0 {
 		return 0
 	}
-	return RotateByKey(p.Active.ListIDs(), key)[0]
+	return OrderByKey(p.Active.ListIDs(), key)[0]
 }
 
 // IsDurable reports whether the active holders of entry survive the loss of any minority. A value is as durable as the index.

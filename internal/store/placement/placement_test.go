@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,22 @@ func newPlacement(dataShardCount int, nodes []model.NodeID) model.Placement {
 		placed.Holders = append(placed.Holders, model.Holder{Node: node})
 	}
 	return placed
+}
+
+func TestKeysOfMembersThatAreLeftOutSpreadEvenly(t *testing.T) {
+	const keyCount = 9000
+	members := []model.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for _, absent := range [][]model.NodeID{nil, {9}, {2, 3, 4}, {1, 4, 7}} {
+		keyCounts := map[model.NodeID]int{}
+		for index := range uint32(keyCount) {
+			ordered := placement.OrderByKey(members, segment.Key{Index: index})
+			require.ElementsMatch(t, members, ordered)
+			keyCounts[slices.DeleteFunc(ordered, func(id model.NodeID) bool { return slices.Contains(absent, id) })[0]]++
+		}
+		for _, count := range keyCounts {
+			require.InEpsilon(t, keyCount/(len(members)-len(absent)), count, 0.1, "%v", keyCounts)
+		}
+	}
 }
 
 func TestRecodeIsDurableAndFinalAndAddsNothingToAFullNode(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/placement"
 	"github.com/dimora/playhead/internal/store/transport"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -29,9 +28,9 @@ func (c *Client) lookupEntry(ctx context.Context, key segment.Key, operation sto
 func (c *Client) IsMissingOnMajority(ctx context.Context, key segment.Key) bool {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	members, encodedKey := c.pool.GetMembers(), key.AppendTo(nil)
+	members, encodedKey := c.pool.ListIndexReaders(key), key.AppendTo(nil)
 	fanout := transport.Fanout{
-		Members: placement.RotateByKey(members, key), RequiredCount: len(members)/2 + 1,
+		Members: members, RequiredCount: len(members)/2 + 1,
 		NewRequest: func(int) *storepb.Request {
 			return &storepb.Request{Operation: storepb.Operation_LOOKUP, Key: encodedKey}
 		},
@@ -72,7 +71,7 @@ func (c *Client) sendLookup(
 		},
 	}
 	if err := retryWithBackoff(ctx, func() bool {
-		fanout.Members = placement.RotateByKey(c.pool.GetMembers(), key)
+		fanout.Members = c.pool.ListIndexReaders(key)
 		if fanout.SendHedged(ctx, c.lookupHedging, 0) {
 			return true
 		}

@@ -140,7 +140,7 @@ func (p *publication) newRequest(operation storepb.Operation) *storepb.Request {
 // of failed attempts, because a node that can commit may still reach too few others to store the object.
 func (p *publication) listMembersByKey() []transport.Member {
 	var current, reconnected []transport.Member
-	members := placement.RotateByKey(p.pool.GetMembers(), p.object.Key)
+	members := placement.OrderByKey(p.pool.GetMembers(), p.object.Key)
 	slices.SortStableFunc(members, func(left, right transport.Member) int {
 		return p.attemptCounts[left.ID] - p.attemptCounts[right.ID]
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// The watcher leaves a node that is behind what another node had
+	// The watcher leaves a node that is behind what half of the nodes had
 	// applied lagCheckCount checks ago. That one rule covers a node that is
 	// paused, partitioned from this client, partitioned from the leader, or slow.
 	lagCheckInterval = 50 * time.Millisecond
@@ -55,7 +56,9 @@ func (w *Watcher) selectNode(previousAddress string) (selected transport.Member,
 			continue
 		}
 		score := 1.0
-		for _, isPreferred := range []bool{state.WaitingFor == "", member.Address != previousAddress, member.IsResponsive()} {
+		for _, isPreferred := range []bool{
+			state.WaitingFor == "", !state.IsLagging, member.Address != previousAddress, member.IsResponsive(),
+		} {
 			score *= 2
 			if isPreferred {
 				score++
@@ -146,6 +149,21 @@ func (w *Watcher) findHighestAppliedIndex() (highestIndex uint64) {
 	return highestIndex
 }
 
+// findMedianAppliedIndex returns the index that half of the nodes that can commit have applied, or else the highest of
+// any node. If all followers are behind their leader, a move would gain nothing, and would cost a snapshot of every title.
+func (w *Watcher) findMedianAppliedIndex() uint64 {
+	var indexes []uint64
+	for _, member := range w.client.pool.GetMembers() {
+		if state := member.GetReachableState(); state != nil && state.WaitingFor == "" {
+			indexes = append(indexes, state.AppliedIndex)
+		}
+	}
+	if slices.Sort(indexes); len(indexes) == 0 {
+		return w.findHighestAppliedIndex()
+	}
+	return indexes[len(indexes)/2]
+}
+
 func (w *Watcher) sendRequests(ctx context.Context, stream storepb.StoreService_WatchClient) error {
 	for {
 		select {
@@ -165,7 +183,7 @@ func (c *Client) SetOwnDelay(delay time.Duration) { c.ownDelay.Store(int64(min(d
 
 // monitorNode returns an error once member lags, its stream is silent, or the pool no longer uses it.
 func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idleCheckCount *atomic.Int32) error {
-	var highestIndexes [lagCheckCount]uint64
+	var medianIndexes [lagCheckCount]uint64
 	for check := 0; ; check++ {
 		if err := wait.Sleep(ctx, max(lagCheckInterval, time.Duration(w.client.ownDelay.Load()))); err != nil {
 			return err
@@ -176,11 +194,11 @@ func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idle
 		if current, _ := w.client.pool.FindMember(member.ID); current.Connection != member.Connection {
 			return errors.New("the node is no longer a member, or has missed a restore")
 		}
-		highestIndex := &highestIndexes[check%lagCheckCount]
-		if appliedIndex := member.GetState().GetAppliedIndex(); appliedIndex < *highestIndex {
-			return fmt.Errorf("applied index is %d, and another node was at %d %v ago",
-				appliedIndex, *highestIndex, lagCheckCount*lagCheckInterval)
+		medianIndex := &medianIndexes[check%lagCheckCount]
+		if appliedIndex := member.GetState().GetAppliedIndex(); appliedIndex < *medianIndex {
+			return fmt.Errorf("applied index is %d, and half of the nodes were at %d %v ago",
+				appliedIndex, *medianIndex, lagCheckCount*lagCheckInterval)
 		}
-		*highestIndex = max(*highestIndex, w.findHighestAppliedIndex())
+		*medianIndex = max(*medianIndex, w.findMedianAppliedIndex())
 	}
 }

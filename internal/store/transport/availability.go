@@ -12,7 +12,7 @@ import (
 type stateSummary struct {
 	isReachable, canCommit, acceptsShards   bool
 	isColdTierReachable, isColdTierWritable bool
-	hasStalledReads                         bool
+	hasStalledReads, isLagging              bool
 	availability                            model.Availability
 	diskLevel                               storepb.DiskLevel
 	blocker                                 storepb.Blocker
@@ -29,7 +29,7 @@ func summarizeState(state *storepb.NodeState) stateSummary {
 		availability: model.Availability{Live: model.NodeSet(state.LiveNodes), Slow: model.NodeSet(state.SlowNodes)},
 		diskLevel:    state.DiskLevel, leaderID: state.LeaderId, membershipIndex: state.MembershipIndex, clusterID: state.ClusterId,
 		isColdTierReachable: state.ColdTier.GetIsReachable(), isColdTierWritable: state.ColdTier.GetIsWritable(),
-		hasStalledReads: state.HasStalledReads,
+		hasStalledReads: state.HasStalledReads, isLagging: state.IsLagging,
 	}
 }
 
@@ -41,8 +41,8 @@ type View struct {
 	// Reachable holds the members that answer this process, since ReachableSince.
 	Reachable      model.NodeSet
 	ReachableSince time.Time
-	// Writable holds the reachable members that can commit.
-	Writable model.NodeSet
+	// Writable holds the reachable members that can commit. Current holds those of them that are not lagging.
+	Writable, Current model.NodeSet
 	// HasWritableColdTier means that some nodes can move objects to the cold tier.
 	HasWritableColdTier bool
 	// ColdTierChangeTime is when HasWritableColdTier last changed, or else when the pool was created.
@@ -76,6 +76,9 @@ func (p *Pool) updateViewLocked(members []Member) {
 		}
 		if summaries[member.ID].canCommit {
 			view.Writable |= model.NewNodeSet(member.ID)
+		}
+		if summaries[member.ID].canCommit && !summaries[member.ID].isLagging {
+			view.Current |= model.NewNodeSet(member.ID)
 		}
 		// During an election few nodes can commit, and their votes alone could lower k.
 		if summaries[member.ID].canCommit || summaries[member.ID].acceptsShards {

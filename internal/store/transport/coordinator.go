@@ -1,19 +1,27 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/dimora/playhead/api/storepb"
+	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/store/model"
+	"github.com/dimora/playhead/internal/store/placement"
 )
 
 // getCoordinators returns the nodes that should get publishes and commits.
 func (v *View) getCoordinators() model.NodeSet {
-	if preferred := v.Writable & v.GetAvailable(); preferred != 0 {
-		return preferred
-	}
-	return v.Writable
+	return cmp.Or(v.Current&v.GetAvailable(), v.Writable&v.GetAvailable(), v.Writable)
+}
+
+// ListIndexReaders returns the members in the order in which to ask them for the entry of key. Those that lag come last.
+func (p *Pool) ListIndexReaders(key segment.Key) []Member {
+	members, current := placement.OrderByKey(p.GetMembers(), key), p.GetView().Current
+	getRank := func(member Member) int { return (model.NewNodeSet(member.ID) &^ current).Len() }
+	slices.SortStableFunc(members, func(left, right Member) int { return getRank(left) - getRank(right) })
+	return members
 }
 
 // WaitUntilWritable returns the first View in which a member can commit.
@@ -43,7 +51,7 @@ func (v *View) keepsCoordinator(node model.NodeID, isWrite bool) bool {
 }
 
 // CallCoordinator sends a request to the first of listCandidates that can commit, and returns its response, or nil if
-// ctx ends first or newRequest returns nil. It moves to another node when that one fails or is left out, not if it is slow.
+// ctx ends first or newRequest returns nil. It moves to another node when that one fails, lags or is left out, not if all are slow.
 //
 // Nodes report a new leader one after another. So the success of an earlier node still counts,
 // and a request without data is also sent to a better candidate that becomes writable.

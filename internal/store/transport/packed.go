@@ -51,7 +51,7 @@ func (p *Pool) ReadPackedObject(
 	encoded, cause, damageCount := packed.AppendTo(nil), errColdTierUnavailable, 0
 	fanout := Fanout{
 		// The reads of one pack go to one node, which caches its table.
-		Members:       placement.RotateByKey(p.GetMembers(), packed.Key.Title.Key(0, uint32(packed.Pack.ID>>32))),
+		Members:       placement.OrderByKey(p.GetMembers(), packed.Key.Title.Key(0, uint32(packed.Pack.ID>>32))),
 		RequiredCount: 1,
 		NewRequest: func(int) *storepb.Request {
 			return &storepb.Request{

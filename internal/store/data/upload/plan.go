@@ -29,7 +29,7 @@ func (u *Upload) updatePlan(view *transport.View) error {
 	slow := view.Slow & policy.Active &^ policy.Full &^ u.refused
 	u.setCode(dataShardCount, erasure.Encode(u.object.Data, dataShardCount, (holders|slow).Len()))
 	u.required = holders
-	for _, node := range append(placement.RotateByKey(holders.ListIDs(), u.object.Key), slow.ListIDs()...) {
+	for _, node := range append(placement.OrderByKey(holders.ListIDs(), u.object.Key), slow.ListIDs()...) {
 		u.assignShard(node)
 	}
 	return nil

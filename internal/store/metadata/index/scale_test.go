@@ -212,7 +212,7 @@ func writeShards(
 	key, data := stored.getKey(), stored.generateBytes()
 	receipts := make([]model.Receipt, state.GetFaultTolerance()+1)
 	upload := model.Upload{ID: model.UploadID(rand.Uint64()), DataShardCount: 1, Receipts: receipts}
-	for shard, node := range placement.RotateByKey(state.GetMemberSet().ListIDs(), key)[:len(receipts)] {
+	for shard, node := range placement.OrderByKey(state.GetMemberSet().ListIDs(), key)[:len(receipts)] {
 		appends.Add(1)
 		id := shardlog.ShardID{Key: key, Upload: uint64(upload.ID), Index: uint8(shard)}
 		logs[node].Append(id, data, storepb.ComputeChecksum(data), func(address shardlog.Address, err error) {

@@ -38,6 +38,8 @@ type Status struct {
 	ApplyStall time.Duration
 	// ProposalStall is the time for which the leader has been in contact without the oldest forwarded proposal being applied.
 	ProposalStall time.Duration
+	// Lag is the time since the index was known to hold all that the leader had declared stable. It includes LeaderSilence.
+	Lag time.Duration
 	// LeaderSilence is the time since a follower has heard of a round trip between its leader and a majority.
 	LeaderSilence time.Duration
 	// Addresses holds, by ID, the address at which this node contacts each member. An unknown one is empty.
@@ -66,6 +68,7 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		Term: hardState.Term, CommitIndex: hardState.Commit, Lost: hardState.Lost.ListIDs(),
 		IsRecovering: r.recovery != nil, NeedsEpoch: r.NeedsEpoch(), Incarnation: r.incarnation,
+		Lag: time.Duration(r.measureLagTicks()) * TickInterval,
 	}
 	status.CanRead = r.canRead && !status.NeedsEpoch
 	status.CanWrite = status.CanRead && r.incarnation > 0

@@ -14,11 +14,13 @@ import (
 	"github.com/dimora/playhead/internal/store/model"
 )
 
-// Limits on the entries that a leader holds in memory or has in flight to one follower.
+// Limits on the entries that a leader holds in memory or has in flight to one follower. Each follower that catches up
+// queues maxInflightBytes in the leader's link, ahead of all commits. That still carries 10 MB/s at a round trip of 0.1 s.
 const (
 	maxUncommittedBytes = 16 << 20
-	maxInflightBytes    = 4 << 20
+	maxInflightBytes    = 1 << 20
 	maxInflightMessages = 1024
+	maxAppendBytes      = 64 << 10
 )
 
 // voter is the state of a replica that takes part in Raft.
@@ -26,6 +28,7 @@ type voter struct {
 	*Replica
 	raft      *raft.RawNode
 	election  electionTimer
+	lag       lagMeter
 	startTick int
 	// divergedNodes have committed their start in another history.
 	divergedNodes model.NodeSet
@@ -44,7 +47,7 @@ func (r *Replica) startVoter() {
 		Storage:                   raftStorage{Log: r.Storage.Log, replica: r},
 		Applied:                   r.state.AppliedIndex,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             uint64(r.ChunkBytes),
+		MaxSizePerMsg:             uint64(min(r.ChunkBytes, maxAppendBytes)),
 		MaxCommittedSizePerReady:  maxApplyBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightMessages,
@@ -63,6 +66,7 @@ func (r *Replica) startVoter() {
 }
 
 func (v *voter) handleTick() {
+	v.updateLag()
 	if v.isLeader() {
 		v.raft.Tick()
 		v.transferLeadershipIfNeeded()

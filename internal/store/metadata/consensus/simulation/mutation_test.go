@@ -30,7 +30,7 @@ var plantedBugs = []failpoint.Name{
 	failpoint.ResumeOpensCheckpoint, failpoint.RemovedNodeCopiesLog, failpoint.BlankHalfContinues,
 	failpoint.UnconfirmedNodeFillsDisk, failpoint.RestoreReusesTerms, failpoint.AddedQuorumIgnoresRestore,
 	failpoint.GenerationNeedsStartedNode,
-	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder, failpoint.ReplacedProcessCounts,
+	failpoint.MergeForgetsCommits, failpoint.TouchKeepsOldOrder, failpoint.ReplacedProcessCounts, failpoint.LagIgnoresIndex,
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {

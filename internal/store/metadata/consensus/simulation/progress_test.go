@@ -33,6 +33,34 @@ func TestScenarioLeaderThatCannotApplyHandsOver(t *testing.T) {
 	}
 }
 
+// The follower hears its leader at once, and applies the entries that it has missed only later.
+func TestScenarioReturningFollowerReportsItsLagUntilItHasCaughtUp(t *testing.T) {
+	const maxNormalLag = 100 * time.Millisecond
+	for _, entryCount := range []int{1, 20} { // The second needs a snapshot.
+		_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
+			nodes := sim.startWithSmallChunks()
+			follower := nodes[1]
+			sim.isolateNodes(newNodeSet(follower))
+			sim.fillIndex(nodes[0], entryCount)
+			missedIndex, missedTime := nodes[0].getAppliedIndex(), sim.now
+			sim.runFor(time.Second)
+			sim.healNetwork()
+			follower.applyStallEndTime = sim.now + time.Second
+			sim.requireProgress("the missed entries", func() bool {
+				isCurrent, lag := follower.getAppliedIndex() >= missedIndex, follower.getStatus().Lag
+				checkProperty(isCurrent || lag >= sim.now-missedTime-maxNormalLag, "a lag of %s after %s", lag, sim.now-missedTime)
+				return isCurrent
+			})
+			sim.runFor(time.Second)
+			for _, n := range nodes {
+				checkProperty(n.getStatus().Lag < maxNormalLag, "node %d is current, and has a lag of %s", n.id, n.getStatus().Lag)
+			}
+			sim.checkFinalState(nodes)
+		})
+		require.NoError(t, violation)
+	}
+}
+
 // eraseLog returns once the log of n holds no entry that it has applied before the call.
 func (n *node) eraseLog() {
 	p, isCompacted := n.process, false
