@@ -100,3 +100,6 @@ func DecodeLineage(epochs []uint32) (lineage segment.Lineage) {
 	}
 	return lineage
 }
+
+// GetDelaySeconds returns the age of the node's oldest write or proposal. Background work yields to it. l may be nil.
+func (l *NodeLoad) GetDelaySeconds() float32 { return max(l.GetStallSeconds(), l.GetProposalSeconds()) }

@@ -1420,12 +1420,14 @@ type NodeLoad struct {
 	QueueSeconds float32 `protobuf:"fixed32,6,opt,name=queue_seconds,json=queueSeconds,proto3" json:"queue_seconds,omitempty"`
 	// The bytes of the consensus messages that this node receives.
 	ConsensusBytesPerSecond float32 `protobuf:"fixed32,7,opt,name=consensus_bytes_per_second,json=consensusBytesPerSecond,proto3" json:"consensus_bytes_per_second,omitempty"`
-	// The age of the oldest disk write or proposal that is in progress.
+	// The age of the oldest write of a shard, the log or the index that is in progress.
 	StallSeconds float32 `protobuf:"fixed32,8,opt,name=stall_seconds,json=stallSeconds,proto3" json:"stall_seconds,omitempty"`
 	// The time by which the node's index, or its oldest proposal, is behind the leader.
-	LagSeconds    float32 `protobuf:"fixed32,9,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagSeconds float32 `protobuf:"fixed32,9,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// The age of the oldest proposal that the node has forwarded and not applied.
+	ProposalSeconds float32 `protobuf:"fixed32,10,opt,name=proposal_seconds,json=proposalSeconds,proto3" json:"proposal_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -1517,6 +1519,13 @@ func (x *NodeLoad) GetStallSeconds() float32 {
 func (x *NodeLoad) GetLagSeconds() float32 {
 	if x != nil {
 		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetProposalSeconds() float32 {
+	if x != nil {
+		return x.ProposalSeconds
 	}
 	return 0
 }
@@ -2081,7 +2090,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
 	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\x12%\n" +
-	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\xbe\x03\n" +
+	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\xe9\x03\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -2092,7 +2101,9 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x1aconsensus_bytes_per_second\x18\a \x01(\x02R\x17consensusBytesPerSecond\x12#\n" +
 	"\rstall_seconds\x18\b \x01(\x02R\fstallSeconds\x12\x1f\n" +
 	"\vlag_seconds\x18\t \x01(\x02R\n" +
-	"lagSeconds\"\xa8\x01\n" +
+	"lagSeconds\x12)\n" +
+	"\x10proposal_seconds\x18\n" +
+	" \x01(\x02R\x0fproposalSeconds\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +

@@ -109,7 +109,7 @@ func (t *availabilityTracker) classifyLinks(members model.NodeSet) (reachable, u
 	return reachable, unreachable
 }
 
-// findStalledNodes finds what speeds cannot show: an idle node is as slow as one whose disk or proposals hang.
+// findStalledNodes finds what speeds cannot show: an idle node is as slow as one whose disk hangs.
 func (t *availabilityTracker) findStalledNodes(live model.NodeSet, faultTolerance int) (stalled model.NodeSet) {
 	getStall := func(node model.NodeID) float32 { return t.nodes[node].lastState.GetLoad().GetStallSeconds() }
 	nodes := live.ListIDs()

@@ -2,12 +2,14 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store/model"
-	"github.com/dimora/playhead/internal/store/transport"
+	"github.com/dimora/playhead/internal/store/transport/transporttest"
 )
 
 func TestOnlyAStallThatAMajorityLacksLeavesANodeOut(t *testing.T) {
@@ -23,21 +25,40 @@ func TestOnlyAStallThatAMajorityLacksLeavesANodeOut(t *testing.T) {
 		{[]float32{9, 3, 3.2}, []model.NodeID{1}},
 	} {
 		var tracker availabilityTracker
-		var members []transport.Member
+		var states []*storepb.NodeState
 		replicated := &model.State{Members: []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}}
 		var running model.NodeSet
 		for index, seconds := range test.stallSeconds {
-			node, id := &server{}, model.NodeID(index+1)
-			node.state.Store(&storepb.NodeState{
-				Id: uint32(id), Members: []*storepb.Member{{Id: uint32(id)}}, AcceptsShards: true,
-				Load: &storepb.NodeLoad{StallSeconds: seconds},
+			// A node whose proposals hang still stores shards.
+			states = append(states, &storepb.NodeState{
+				AcceptsShards: true, Load: &storepb.NodeLoad{StallSeconds: seconds, ProposalSeconds: float32(index)},
 			})
-			pool := transport.NewPool(transport.Config{Local: node})
-			t.Cleanup(pool.Close)
-			pool.UpdateMembers()
-			members, running = append(members, pool.GetMembers()...), running|model.NewNodeSet(id)
+			running |= model.NewNodeSet(model.NodeID(index + 1))
 		}
-		vote := tracker.updateVote(&storepb.NodeState{}, members, replicated)
+		vote := tracker.updateVote(&storepb.NodeState{}, transporttest.NewMembers(t, states...), replicated)
 		require.Equal(t, test.expected, (running &^ vote.GetAvailable()).ListIDs(), "%v", test.stallSeconds)
 	}
+}
+
+func TestOnlyALagThatMostNodesLackRedirectsCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tracker lagTracker
+		updateVerdict := func(lagSeconds ...float32) bool {
+			var states []*storepb.NodeState
+			for _, seconds := range lagSeconds {
+				states = append(states, &storepb.NodeState{Load: &storepb.NodeLoad{LagSeconds: seconds}})
+			}
+			return tracker.updateVerdict(states[0], transporttest.NewMembers(t, states...))
+		}
+		require.False(t, updateVerdict(9))
+		require.False(t, updateVerdict(0.15, 0.05, 0.05))
+		require.False(t, updateVerdict(3.1, 3, 3, 3, 0))
+		require.True(t, updateVerdict(0.3, 0.05, 0.05, 0.05, 60))
+		time.Sleep(lagRecoveryDuration / 2)
+		require.True(t, updateVerdict(0.15, 0.05, 0.05))
+		time.Sleep(lagRecoveryDuration / 2)
+		require.True(t, updateVerdict(0.05, 0.05, 0.05))
+		time.Sleep(lagRecoveryDuration / 2)
+		require.False(t, updateVerdict(0.05, 0.05, 0.05))
+	})
 }

@@ -115,8 +115,8 @@ func (s *server) collectState() *storepb.NodeState {
 	state.DiskLevel = computeDiskLevel(state.ShardBytes, state.CapacityBytes)
 	failureTime := s.lastWriteFailure.Load()
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
-	state.Load.StallSeconds = float32(
-		max(status.WriteStall, status.ApplyStall, status.ProposalStall, s.shards.GetWriteStall()).Seconds())
+	state.Load.StallSeconds = float32(max(status.WriteStall, status.ApplyStall, s.shards.GetWriteStall()).Seconds())
+	state.Load.ProposalSeconds = float32(status.ProposalStall.Seconds())
 	state.Load.LagSeconds = float32(max(status.Lag, status.ProposalStall).Seconds())
 	state.IsLagging = s.lag.updateVerdict(state, s.writer.Pool.GetMembers())
 	state.HasStalledReads = s.shards.GetReadStall() > maxReadStall

@@ -41,7 +41,7 @@ func (t *Tier) shouldYieldToCommits() bool {
 		return member.GetReachableState().GetDiskLevel() != storepb.DiskLevel_DISK_NORMAL
 	})
 	stalled := transport.SelectNodes(members, func(member transport.Member) bool {
-		return member.GetReachableState().GetLoad().GetStallSeconds() > maxStallSeconds
+		return member.GetReachableState().GetLoad().GetDelaySeconds() > maxStallSeconds
 	})
 	segmentCount, metadataCount := t.index.GetUsage().CountEntries()
 	isBehind := t.MaxEntryCount > 0 && max(segmentCount, metadataCount) > t.MaxEntryCount*(100+marginPercent)/100

@@ -33,7 +33,7 @@ func (w *Watcher) followNodes(ctx context.Context) {
 	previousAddress, warnings := "", rate.Sometimes{Interval: time.Second}
 	for backoff := wait.NewBackoff(failoverDelay, maxRetryDelay); ctx.Err() == nil; _ = backoff.Sleep(ctx) {
 		w.resendSubscriptions()
-		member, ok := w.selectNode(previousAddress)
+		member, ok := selectNode(w.client.pool.GetMembers(), previousAddress)
 		if !ok {
 			continue
 		}
@@ -48,9 +48,9 @@ func (w *Watcher) followNodes(ctx context.Context) {
 }
 
 // selectNode returns a random one of the best reachable nodes.
-func (w *Watcher) selectNode(previousAddress string) (selected transport.Member, ok bool) {
+func selectNode(members []transport.Member, previousAddress string) (selected transport.Member, ok bool) {
 	bestScore := 0.0
-	for _, member := range w.client.pool.GetMembers() {
+	for _, member := range members {
 		state := member.GetReachableState()
 		if state.GetClusterId() == 0 {
 			continue
@@ -151,15 +151,16 @@ func (w *Watcher) findHighestAppliedIndex() (highestIndex uint64) {
 
 // findMedianAppliedIndex returns the index that half of the nodes that can commit have applied, or else the highest of
 // any node. If all followers are behind their leader, a move would gain nothing, and would cost a snapshot of every title.
-func (w *Watcher) findMedianAppliedIndex() uint64 {
+func findMedianAppliedIndex(members []transport.Member) (highestIndex uint64) {
 	var indexes []uint64
-	for _, member := range w.client.pool.GetMembers() {
-		if state := member.GetReachableState(); state != nil && state.WaitingFor == "" {
+	for _, member := range members {
+		state := member.GetReachableState()
+		if highestIndex = max(highestIndex, state.GetAppliedIndex()); state != nil && state.WaitingFor == "" {
 			indexes = append(indexes, state.AppliedIndex)
 		}
 	}
 	if slices.Sort(indexes); len(indexes) == 0 {
-		return w.findHighestAppliedIndex()
+		return highestIndex
 	}
 	return indexes[len(indexes)/2]
 }
@@ -199,6 +200,6 @@ func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idle
 			return fmt.Errorf("applied index is %d, and half of the nodes were at %d %v ago",
 				appliedIndex, *medianIndex, lagCheckCount*lagCheckInterval)
 		}
-		*medianIndex = max(*medianIndex, w.findMedianAppliedIndex())
+		*medianIndex = max(*medianIndex, findMedianAppliedIndex(w.client.pool.GetMembers()))
 	}
 }

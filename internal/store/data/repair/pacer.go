@@ -15,6 +15,9 @@ const (
 	// MinRepairBytesPerSecond and minScrubBytesPerSecond are the rates of a busy store, unless the operator sets one.
 	MinRepairBytesPerSecond = 64 << 20
 	minScrubBytesPerSecond  = 16 << 20
+	// minRecodeBytesPerSecond applies to recodes that only save space. After the return of a zone every node has those, and
+	// each moves 3 bytes through a link for each byte. At MinRepairBytesPerSecond they would queue ahead of every commit.
+	minRecodeBytesPerSecond = 8 << 20
 	// maxSpeedup bounds the use of spare capacity, which a node sees only 0.1 s late.
 	maxSpeedup = 16
 	// A rate doubles in seven intervals with spare capacity, and halves in one without.
@@ -49,6 +52,16 @@ func newPacer(pool *transport.Pool, configuredRate, minRate int) *pacer {
 	return p
 }
 
+// newRecodePacer starts lower than repairPacer, and reaches the same rate. A configured rate is shared.
+func newRecodePacer(repairPacer *pacer) *pacer {
+	if repairPacer.minRate == repairPacer.maxRate {
+		return repairPacer
+	}
+	p := newPacer(repairPacer.pool, 0, minRecodeBytesPerSecond)
+	p.maxRate = repairPacer.maxRate
+	return p
+}
+
 func getBurstBytes(bytesPerSecond float64) int { return max(int(bytesPerSecond/10), minChargedBytes) }
 
 // measureIdleSeconds returns the mean idle time since boot of the cores that this process may use, or 0 if it is unknown.
@@ -76,7 +89,7 @@ func (p *pacer) hasSpareCapacity() bool {
 	for _, member := range p.pool.GetMembers() {
 		state := member.GetReachableState()
 		load := state.GetLoad()
-		if max(load.GetStallSeconds(), load.GetQueueSeconds()) > maxSpareSeconds || state.GetHasStalledReads() {
+		if max(load.GetDelaySeconds(), load.GetQueueSeconds()) > maxSpareSeconds || state.GetHasStalledReads() || state.GetIsLagging() {
 			return false
 		}
 	}

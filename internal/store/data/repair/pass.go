@@ -154,7 +154,8 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 		return
 	}
 	if (found == wastedSpace && !p.canImprovePlacements()) || (found == tooFewHolders && p.shouldWaitForMoves(entry)) ||
-		p.pacer.waitForBytes(ctx, entry.Size, p.maxBytesPerSecond) != nil || p.bytesInFlight.Acquire(ctx, int64(entry.Size)) != nil {
+		p.selectPacer(found).waitForBytes(ctx, entry.Size, p.maxBytesPerSecond) != nil ||
+		p.bytesInFlight.Acquire(ctx, int64(entry.Size)) != nil {
 		p.deferRepair(entry.Key, found)
 		return
 	}
@@ -179,6 +180,16 @@ func (p *pass) checkEntry(ctx context.Context, entry model.Entry, isPresent func
 		}
 		return err
 	})
+}
+
+// selectPacer returns recodePacer for a recode that only saves space, unless space is short or other repairs wait behind it.
+func (p *pass) selectPacer(found defect) *pacer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if found == wastedSpace && p.policy.NearlyFull == 0 && p.audited == p.membership && p.suspects.isEmpty() {
+		return p.recodePacer
+	}
+	return p.pacer
 }
 
 // waitForUnavailableNode returns errNodeUnavailable once an active node is. A recode that only saves space would then

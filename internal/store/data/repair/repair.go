@@ -59,7 +59,7 @@ type Config struct {
 // Repairer runs the repairs of one node.
 type Repairer struct {
 	Config
-	pacer *pacer
+	pacer, recodePacer *pacer
 
 	restoredCount, recodedCount, failedCount, auditedCount prometheus.Counter
 	// lastUnavailableTime belongs to the goroutine of Run.
@@ -114,6 +114,7 @@ func New(config Config) *Repairer {
 	r.auditedCount = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "playhead_store_audited_entries_total", Help: "Index entries that scans have compared with the shard files.",
 	})
+	r.recodePacer = newRecodePacer(r.pacer)
 	r.loadSuspectFiles()
 	r.loadAuditRecord()
 	r.Log.OnFileRemoved = r.recordFileRemoval
