@@ -37,7 +37,8 @@ func BenchmarkDigests(b *testing.B) {
 				clients[offset] = c.newClient()
 			}
 			runConcurrently(b, pageCount, 32, func(number int) error { return page.publishObject(b.Context(), clients[0], number) })
-			firstNumber := pageCount
+			// Each title in play has a commit every 2 s.
+			firstNumber, playedCount := 0, min(2**digestRate, titleCount)
 			measurePhase := func(name string, duration time.Duration) {
 				perSecond := *digestRate * readInterval / (readInterval - 1)
 				latencies := runAtRate(b, int(duration.Seconds())*perSecond, perSecond, func(number int) error {
@@ -45,7 +46,8 @@ func BenchmarkDigests(b *testing.B) {
 					if number%readInterval == 0 {
 						return page.getObject(b.Context(), worker, rand.IntN(pageCount))
 					}
-					return record.publishObject(b.Context(), worker, firstNumber+number)
+					number += firstNumber
+					return record.publishObject(b.Context(), worker, (1+number/playedCount)*titleCount+number%playedCount)
 				})
 				firstNumber += len(latencies)
 				var reads, commits []time.Duration
@@ -54,6 +56,7 @@ func BenchmarkDigests(b *testing.B) {
 				}
 				b.Logf("%s: commits %s; reads %s", name, describeLatencies(commits), describeLatencies(reads))
 			}
+			measurePhase("warm-up", *phaseDuration/2)
 			startSeconds := c.sumMetric("process_cpu_seconds_total")
 			measurePhase("healthy", *phaseDuration)
 			commitCount := phaseDuration.Seconds() * float64(*digestRate)

@@ -36,21 +36,23 @@ func TestScenarioLeaderThatCannotApplyHandsOver(t *testing.T) {
 // The follower hears its leader at once, and applies the entries that it has missed only later.
 func TestScenarioReturningFollowerReportsItsLagUntilItHasCaughtUp(t *testing.T) {
 	const maxNormalLag = 100 * time.Millisecond
-	for _, entryCount := range []int{1, 20} { // The second needs a snapshot.
+	for _, checkpointBytes := range []uint64{1 << 20, 2 << 10} { // With the second, it needs a snapshot.
 		_, violation := simulate(1, 5, discardLogger, func(sim *cluster) {
-			nodes := sim.startWithSmallChunks()
+			sim.waitUntilWritable(sim.nodes)
+			sim.checkpointBytes = checkpointBytes
+			for _, n := range sim.nodes {
+				n.crash()
+				n.start()
+			}
+			nodes := sim.listNodesFromLeader()
 			follower := nodes[1]
 			sim.isolateNodes(newNodeSet(follower))
-			sim.fillIndex(nodes[0], entryCount)
-			missedIndex, missedTime := nodes[0].getAppliedIndex(), sim.now
-			sim.runFor(time.Second)
+			sim.fillIndex(nodes[0], 20)
 			sim.healNetwork()
-			follower.applyStallEndTime = sim.now + time.Second
-			sim.requireProgress("the missed entries", func() bool {
-				isCurrent, lag := follower.getAppliedIndex() >= missedIndex, follower.getStatus().Lag
-				checkProperty(isCurrent || lag >= sim.now-missedTime-maxNormalLag, "a lag of %s after %s", lag, sim.now-missedTime)
-				return isCurrent
-			})
+			for follower.applyStallEndTime = sim.now + time.Second; sim.now < follower.applyStallEndTime; sim.runFor(time.Millisecond) {
+				checkProperty(follower.getStatus().Lag > time.Second, "a lag of %s before the catch-up", follower.getStatus().Lag)
+			}
+			sim.requireProgress("the missed entries", func() bool { return follower.getAppliedIndex() >= nodes[0].getAppliedIndex() })
 			sim.runFor(time.Second)
 			for _, n := range nodes {
 				checkProperty(n.getStatus().Lag < maxNormalLag, "node %d is current, and has a lag of %s", n.id, n.getStatus().Lag)
