@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A node is lagging once its lag exceeds the median by maxExtraLagSeconds, and until
-	// it has stayed below half of that for lagRecoveryDuration. So a delay that all share redirects nothing.
+	// A node is lagging once its lag exceeds maxLagRatio times the median by maxExtraLagSeconds, and until the excess
+	// has stayed below half of that for lagRecoveryDuration. So a delay that all share redirects and repeats nothing.
+	maxLagRatio         = 2
 	maxExtraLagSeconds  = 0.15
 	lagRecoveryDuration = 500 * time.Millisecond
 )
@@ -35,7 +36,7 @@ func (t *lagTracker) updateVerdict(own *storepb.NodeState, members []transport.M
 	extraSeconds, now := own.Load.LagSeconds, time.Now()
 	// A node that is cut off has nothing to compare with, and may hear its leader again before its other peers.
 	if slices.Sort(lags); 2*len(lags) > len(members) {
-		extraSeconds -= lags[(len(lags)-1)/2]
+		extraSeconds -= maxLagRatio * lags[(len(lags)-1)/2]
 	}
 	if extraSeconds > maxExtraLagSeconds || (extraSeconds > maxExtraLagSeconds/2 && now.Before(t.recoveryTime)) {
 		t.recoveryTime = now.Add(lagRecoveryDuration)
