@@ -3,6 +3,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -140,7 +141,9 @@ func (l *Log) Term(logIndex uint64) (uint64, error) {
 	if logIndex == l.metadata.Compacted.Index {
 		return l.metadata.Compacted.Term, nil
 	}
-	entry, err := l.readEntryLocked(logIndex)
+	reader := entryReader{Log: l}
+	defer reader.close()
+	entry, err := reader.readEntry(logIndex)
 	return entry.GetTerm(), err
 }
 
@@ -148,9 +151,11 @@ func (l *Log) Term(logIndex uint64) (uint64, error) {
 func (l *Log) Entries(startIndex, endIndex, maxBytes uint64) (entries []*raftpb.Entry, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	reader := entryReader{Log: l}
+	defer reader.close()
 	var totalBytes uint64
 	for logIndex := startIndex; logIndex < endIndex; logIndex++ {
-		entry, err := l.readEntryLocked(logIndex)
+		entry, err := reader.readEntry(logIndex)
 		if err != nil {
 			return nil, err
 		}
@@ -162,22 +167,54 @@ func (l *Log) Entries(startIndex, endIndex, maxBytes uint64) (entries []*raftpb.
 	return entries, nil
 }
 
-func (l *Log) readEntryLocked(logIndex uint64) (*raftpb.Entry, error) {
+// entryReader reads consecutive entries while the mutex of Log is held. A leader reads those of a returning follower
+// between its commits, and a search for each would cost far more than one iterator.
+type entryReader struct {
+	*Log
+	// iterator is nil until an entry is not in the tail.
+	iterator *pebble.Iterator
+}
+
+func (r *entryReader) readEntry(logIndex uint64) (*raftpb.Entry, error) {
 	switch {
-	case logIndex <= l.metadata.Compacted.Index:
+	case logIndex <= r.metadata.Compacted.Index:
 		return nil, raft.ErrCompacted
-	case logIndex > l.metadata.Last.Index:
+	case logIndex > r.metadata.Last.Index:
 		return nil, raft.ErrUnavailable
-	case len(l.tail) > 0 && logIndex >= l.tail[0].GetIndex():
-		return l.tail[logIndex-l.tail[0].GetIndex()], nil
+	case len(r.tail) > 0 && logIndex >= r.tail[0].GetIndex():
+		return r.tail[logIndex-r.tail[0].GetIndex()], nil
 	}
-	entry, isFound, err := database.Get(l.db, encodeKey(logIndex), DecodeEntry)
-	if isFound {
-		return entry, nil
+	entry, err := r.readStoredEntry(encodeKey(logIndex))
+	if err != nil {
+		r.damage = r.config.DescribeDamage(fmt.Errorf("read log entry %d: %w", logIndex, err))
+		r.config.OnDamage(r.damage)
+		return nil, r.damage
 	}
-	l.damage = l.config.DescribeDamage(fmt.Errorf("read log entry %d: %w", logIndex, cmp.Or(err, pebble.ErrNotFound)))
-	l.config.OnDamage(l.damage)
-	return nil, l.damage
+	return entry, nil
+}
+
+func (r *entryReader) readStoredEntry(key []byte) (_ *raftpb.Entry, err error) {
+	if r.iterator != nil {
+		r.iterator.Next()
+	} else if r.iterator, err = r.db.NewIter(nil); err != nil {
+		return nil, err
+	} else {
+		r.iterator.SeekGE(key)
+	}
+	if !r.iterator.Valid() || !bytes.Equal(r.iterator.Key(), key) {
+		return nil, cmp.Or(r.iterator.Error(), pebble.ErrNotFound)
+	}
+	encoded, err := r.iterator.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	return DecodeEntry(encoded)
+}
+
+func (r *entryReader) close() {
+	if r.iterator != nil {
+		_ = r.iterator.Close() // It repeats the error of a read.
+	}
 }
 
 // DecodeEntry parses the protobuf encoding of an entry.
