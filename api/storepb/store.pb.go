@@ -1426,8 +1426,10 @@ type NodeLoad struct {
 	LagSeconds float32 `protobuf:"fixed32,9,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// The age of the oldest proposal that the node has forwarded and not applied.
 	ProposalSeconds float32 `protobuf:"fixed32,10,opt,name=proposal_seconds,json=proposalSeconds,proto3" json:"proposal_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mean time by which the node's timers are late, over 2 s. It shows a lack of CPU time, whatever the cause.
+	TimerDelaySeconds float32 `protobuf:"fixed32,11,opt,name=timer_delay_seconds,json=timerDelaySeconds,proto3" json:"timer_delay_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -1526,6 +1528,13 @@ func (x *NodeLoad) GetLagSeconds() float32 {
 func (x *NodeLoad) GetProposalSeconds() float32 {
 	if x != nil {
 		return x.ProposalSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetTimerDelaySeconds() float32 {
+	if x != nil {
+		return x.TimerDelaySeconds
 	}
 	return 0
 }
@@ -2090,7 +2099,7 @@ const file_storepb_store_proto_rawDesc = "" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
 	"pack_bytes\x18\x05 \x01(\x04R\tpackBytes\x12%\n" +
-	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\xe9\x03\n" +
+	"\x0eexpects_marker\x18\x06 \x01(\bR\rexpectsMarker\"\x99\x04\n" +
 	"\bNodeLoad\x12;\n" +
 	"\x1acommitted_bytes_per_second\x18\x01 \x01(\x02R\x17committedBytesPerSecond\x125\n" +
 	"\x17ingest_bytes_per_second\x18\x02 \x01(\x02R\x14ingestBytesPerSecond\x12<\n" +
@@ -2103,7 +2112,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\vlag_seconds\x18\t \x01(\x02R\n" +
 	"lagSeconds\x12)\n" +
 	"\x10proposal_seconds\x18\n" +
-	" \x01(\x02R\x0fproposalSeconds\"\xa8\x01\n" +
+	" \x01(\x02R\x0fproposalSeconds\x12.\n" +
+	"\x13timer_delay_seconds\x18\v \x01(\x02R\x11timerDelaySeconds\"\xa8\x01\n" +
 	"\vRepairState\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12#\n" +

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -177,21 +176,4 @@ func (t *availabilityTracker) estimateSpeed(node model.NodeID) placement.NodeSpe
 	// Uploads cancel their writes to a slow node, so those look short.
 	isDelaying := state.GetLoad().GetWriteSeconds() > maxPromptWriteSeconds || t.nodes[node].lostTime > 0
 	return placement.NodeSpeed{Node: node, BytesPerSecond: max(float64(bytesPerSecond), idleBytesPerSecond), IsDelaying: isDelaying}
-}
-
-// runLeadershipCheck keeps a slow node from leading, since every commit passes through the leader's link.
-func (s *server) runLeadershipCheck(ctx context.Context) {
-	for ctx.Err() == nil {
-		view := s.writer.Pool.GetView()
-		var retryTimeout <-chan time.Time
-		if view.Slow.Contains(s.consensus.GetStatus().Leader) {
-			s.consensus.ReplaceSlowLeader(ctx, view.Availability)
-			retryTimeout = time.After(stateRefreshInterval)
-		}
-		select {
-		case <-view.Outdated:
-		case <-retryTimeout:
-		case <-ctx.Done():
-		}
-	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/dimora/playhead/api/storepb"
@@ -35,8 +34,8 @@ func (t *lagTracker) updateVerdict(own *storepb.NodeState, members []transport.M
 	}
 	extraSeconds, now := own.Load.LagSeconds, time.Now()
 	// A node that is cut off has nothing to compare with, and may hear its leader again before its other peers.
-	if slices.Sort(lags); 2*len(lags) > len(members) {
-		extraSeconds -= maxLagRatio * lags[(len(lags)-1)/2]
+	if 2*len(lags) > len(members) {
+		extraSeconds -= maxLagRatio * findMedian(lags)
 	}
 	if extraSeconds > maxExtraLagSeconds || (extraSeconds > maxExtraLagSeconds/2 && now.Before(t.recoveryTime)) {
 		t.recoveryTime = now.Add(lagRecoveryDuration)

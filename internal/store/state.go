@@ -117,6 +117,7 @@ func (s *server) collectState() *storepb.NodeState {
 	isDiskFailing := failureTime != nil && time.Since(*failureTime) < writeFailureBackoff
 	state.Load.StallSeconds = float32(max(status.WriteStall, status.ApplyStall, s.shards.GetWriteStall()).Seconds())
 	state.Load.ProposalSeconds = float32(status.ProposalStall.Seconds())
+	state.Load.TimerDelaySeconds = float32(time.Duration(s.starvation.timerDelay.Load()).Seconds())
 	state.Load.LagSeconds = float32(max(status.Lag, status.ProposalStall).Seconds())
 	state.IsLagging = s.lag.updateVerdict(state, s.writer.Pool.GetMembers())
 	state.HasStalledReads = s.shards.GetReadStall() > maxReadStall

@@ -149,6 +149,7 @@ type server struct {
 	exchange         *transport.Server
 	availability     availabilityTracker
 	lag              lagTracker
+	starvation       starvationTracker
 	hub              *watch.Hub
 	repairer         *repair.Repairer
 	coldTier         *cold.Tier
@@ -298,7 +299,7 @@ func (s *server) run(ctx context.Context, transport rpc.Transport, listener net.
 		go memory.PaceCollector(ctx, s.index.MeasureCacheBytes)
 	}
 	for _, task := range []func(context.Context){
-		s.runStateRefresh, s.runLeadershipCheck, s.runLagProbes, s.runDrainSuspension,
+		s.runStateRefresh, s.runLeadershipCheck, s.runStarvationCheck, s.runLagProbes, s.runDrainSuspension,
 		s.runScrubs, s.runMetadataScrubs, s.hub.Run, s.runRepairCompletion, s.reclaimer.Run, s.repairer.Run, s.coldTier.Run,
 		s.repairer.MonitorFiles, s.repairer.ProbeDisk, s.runErasures, s.runClockChecks,
 		func(ctx context.Context) { s.runRetention(ctx, transport) },
