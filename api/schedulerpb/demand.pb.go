@@ -382,8 +382,10 @@ type DemandBatch struct {
 	UptimeUs int64 `protobuf:"varint,10,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	// The demand.Session.ID of sessions that play on this gateway. The scheduler relays them to the other gateways.
 	PlayingSessionIds []uint64 `protobuf:"fixed64,11,rep,packed,name=playing_session_ids,json=playingSessionIds,proto3" json:"playing_session_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The same for sessions that another scheduler relays. This one only passes them to gateways that connect later.
+	RetainedSessionIds []uint64 `protobuf:"fixed64,12,rep,packed,name=retained_session_ids,json=retainedSessionIds,proto3" json:"retained_session_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DemandBatch) Reset() {
@@ -472,12 +474,20 @@ func (x *DemandBatch) GetPlayingSessionIds() []uint64 {
 	return nil
 }
 
+func (x *DemandBatch) GetRetainedSessionIds() []uint64 {
+	if x != nil {
+		return x.RetainedSessionIds
+	}
+	return nil
+}
+
 type GatewayState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sessions per second that the scheduler may admit through this gateway. Unset is no limit.
 	AdmissionRate *float64 `protobuf:"fixed64,1,opt,name=admission_rate,json=admissionRate,proto3,oneof" json:"admission_rate,omitempty"`
 	// SchedulerState.balance of each other scheduler that the gateway reaches.
-	Balances      [][]byte `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
+	Balances      [][]byte     `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
+	Remuxes       *RemuxReport `protobuf:"bytes,3,opt,name=remuxes,proto3" json:"remuxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +536,140 @@ func (x *GatewayState) GetBalances() [][]byte {
 	return nil
 }
 
+func (x *GatewayState) GetRemuxes() *RemuxReport {
+	if x != nil {
+		return x.Remuxes
+	}
+	return nil
+}
+
+// RemuxReport describes the calls of gateways to workers.
+type RemuxReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// demand.Usage.
+	GatewayCount float64 `protobuf:"fixed64,1,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	Load         float64 `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
+	StartRate    float64 `protobuf:"fixed64,3,opt,name=start_rate,json=startRate,proto3" json:"start_rate,omitempty"`
+	EndRate      float64 `protobuf:"fixed64,4,opt,name=end_rate,json=endRate,proto3" json:"end_rate,omitempty"`
+	RetriedRate  float64 `protobuf:"fixed64,5,opt,name=retried_rate,json=retriedRate,proto3" json:"retried_rate,omitempty"`
+	LatencySum   float64 `protobuf:"fixed64,6,opt,name=latency_sum,json=latencySum,proto3" json:"latency_sum,omitempty"`
+	// demand.CapacityEstimate.
+	Capacity      float64 `protobuf:"fixed64,7,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	AgeUs         int64   `protobuf:"varint,8,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	HasRecurred   bool    `protobuf:"varint,9,opt,name=has_recurred,json=hasRecurred,proto3" json:"has_recurred,omitempty"`
+	BaseLatencyUs int64   `protobuf:"varint,10,opt,name=base_latency_us,json=baseLatencyUs,proto3" json:"base_latency_us,omitempty"`
+	MeanRate      float64 `protobuf:"fixed64,11,opt,name=mean_rate,json=meanRate,proto3" json:"mean_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemuxReport) Reset() {
+	*x = RemuxReport{}
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemuxReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemuxReport) ProtoMessage() {}
+
+func (x *RemuxReport) ProtoReflect() protoreflect.Message {
+	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemuxReport.ProtoReflect.Descriptor instead.
+func (*RemuxReport) Descriptor() ([]byte, []int) {
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RemuxReport) GetGatewayCount() float64 {
+	if x != nil {
+		return x.GatewayCount
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetStartRate() float64 {
+	if x != nil {
+		return x.StartRate
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetEndRate() float64 {
+	if x != nil {
+		return x.EndRate
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetRetriedRate() float64 {
+	if x != nil {
+		return x.RetriedRate
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetLatencySum() float64 {
+	if x != nil {
+		return x.LatencySum
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetCapacity() float64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetAgeUs() int64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetHasRecurred() bool {
+	if x != nil {
+		return x.HasRecurred
+	}
+	return false
+}
+
+func (x *RemuxReport) GetBaseLatencyUs() int64 {
+	if x != nil {
+		return x.BaseLatencyUs
+	}
+	return 0
+}
+
+func (x *RemuxReport) GetMeanRate() float64 {
+	if x != nil {
+		return x.MeanRate
+	}
+	return 0
+}
+
 type DemandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent in answer to a batch, at most once per scheduler tick.
@@ -539,7 +683,7 @@ type DemandReply struct {
 
 func (x *DemandReply) Reset() {
 	*x = DemandReply{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +695,7 @@ func (x *DemandReply) String() string {
 func (*DemandReply) ProtoMessage() {}
 
 func (x *DemandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[5]
+	mi := &file_schedulerpb_demand_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +708,7 @@ func (x *DemandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandReply.ProtoReflect.Descriptor instead.
 func (*DemandReply) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{5}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DemandReply) GetState() *SchedulerState {
@@ -615,14 +759,17 @@ type SchedulerState struct {
 	// demand.Backpressure.RemuxLoad.
 	RemuxLoad float64 `protobuf:"fixed64,20,opt,name=remux_load,json=remuxLoad,proto3" json:"remux_load,omitempty"`
 	// DemandBatch.playing_session_ids of the other gateways since the previous state of the stream.
+	// The first states also have those that any gateway has announced in the last minutes.
 	PlayingSessionIds []uint64 `protobuf:"fixed64,21,rep,packed,name=playing_session_ids,json=playingSessionIds,proto3" json:"playing_session_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The total usage in GatewayState.remuxes of the other gateways, and the latest estimate of any gateway.
+	PeerRemuxes   *RemuxReport `protobuf:"bytes,22,opt,name=peer_remuxes,json=peerRemuxes,proto3" json:"peer_remuxes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SchedulerState) Reset() {
 	*x = SchedulerState{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[6]
+	mi := &file_schedulerpb_demand_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +781,7 @@ func (x *SchedulerState) String() string {
 func (*SchedulerState) ProtoMessage() {}
 
 func (x *SchedulerState) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[6]
+	mi := &file_schedulerpb_demand_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +794,7 @@ func (x *SchedulerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerState.ProtoReflect.Descriptor instead.
 func (*SchedulerState) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{6}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SchedulerState) GetName() string {
@@ -748,6 +895,13 @@ func (x *SchedulerState) GetPlayingSessionIds() []uint64 {
 	return nil
 }
 
+func (x *SchedulerState) GetPeerRemuxes() *RemuxReport {
+	if x != nil {
+		return x.PeerRemuxes
+	}
+	return nil
+}
+
 // Failure reports that a demanded segment or probe has failed for now.
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +916,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_schedulerpb_demand_proto_msgTypes[7]
+	mi := &file_schedulerpb_demand_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +928,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_schedulerpb_demand_proto_msgTypes[7]
+	mi := &file_schedulerpb_demand_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +941,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{7}
+	return file_schedulerpb_demand_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Failure) GetKey() []byte {
@@ -855,7 +1009,7 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05faultJ\x04\b\x04\x10\x05\"\xf9\x02\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05faultJ\x04\b\x04\x10\x05\"\xab\x03\n" +
 	"\vDemandBatch\x125\n" +
 	"\x06stated\x18\x01 \x03(\v2\x1d.playhead.scheduler.v1.DemandR\x06stated\x12#\n" +
 	"\rwithdrawn_ids\x18\x02 \x03(\x04R\fwithdrawnIds\x12!\n" +
@@ -865,18 +1019,35 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\x05state\x18\t \x01(\v2#.playhead.scheduler.v1.GatewayStateR\x05state\x12\x1b\n" +
 	"\tuptime_us\x18\n" +
 	" \x01(\x03R\buptimeUs\x12.\n" +
-	"\x13playing_session_ids\x18\v \x03(\x06R\x11playingSessionIdsJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"i\n" +
+	"\x13playing_session_ids\x18\v \x03(\x06R\x11playingSessionIds\x120\n" +
+	"\x14retained_session_ids\x18\f \x03(\x06R\x12retainedSessionIdsJ\x04\b\x03\x10\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa7\x01\n" +
 	"\fGatewayState\x12*\n" +
 	"\x0eadmission_rate\x18\x01 \x01(\x01H\x00R\radmissionRate\x88\x01\x01\x12\x1a\n" +
-	"\bbalances\x18\x02 \x03(\fR\bbalancesB\x11\n" +
-	"\x0f_admission_rate\"\xa6\x02\n" +
+	"\bbalances\x18\x02 \x03(\fR\bbalances\x12<\n" +
+	"\aremuxes\x18\x03 \x01(\v2\".playhead.scheduler.v1.RemuxReportR\aremuxesB\x11\n" +
+	"\x0f_admission_rate\"\xdf\x02\n" +
+	"\vRemuxReport\x12#\n" +
+	"\rgateway_count\x18\x01 \x01(\x01R\fgatewayCount\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
+	"\n" +
+	"start_rate\x18\x03 \x01(\x01R\tstartRate\x12\x19\n" +
+	"\bend_rate\x18\x04 \x01(\x01R\aendRate\x12!\n" +
+	"\fretried_rate\x18\x05 \x01(\x01R\vretriedRate\x12\x1f\n" +
+	"\vlatency_sum\x18\x06 \x01(\x01R\n" +
+	"latencySum\x12\x1a\n" +
+	"\bcapacity\x18\a \x01(\x01R\bcapacity\x12\x15\n" +
+	"\x06age_us\x18\b \x01(\x03R\x05ageUs\x12!\n" +
+	"\fhas_recurred\x18\t \x01(\bR\vhasRecurred\x12&\n" +
+	"\x0fbase_latency_us\x18\n" +
+	" \x01(\x03R\rbaseLatencyUs\x12\x1b\n" +
+	"\tmean_rate\x18\v \x01(\x01R\bmeanRate\"\xa6\x02\n" +
 	"\vDemandReply\x12;\n" +
 	"\x05state\x18\x01 \x01(\v2%.playhead.scheduler.v1.SchedulerStateR\x05state\x12:\n" +
 	"\bfailures\x18\x02 \x03(\v2\x1e.playhead.scheduler.v1.FailureR\bfailures\x12\\\n" +
 	"\x0esession_states\x18\x03 \x03(\v25.playhead.scheduler.v1.DemandReply.SessionStatesEntryR\rsessionStates\x1a@\n" +
 	"\x12SessionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb2\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf9\x05\n" +
 	"\x0eSchedulerState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_refusing\x18\x02 \x01(\bR\n" +
@@ -895,7 +1066,8 @@ const file_schedulerpb_demand_proto_rawDesc = "" +
 	"\fis_saturated\x18\x13 \x01(\bR\visSaturated\x12\x1d\n" +
 	"\n" +
 	"remux_load\x18\x14 \x01(\x01R\tremuxLoad\x12.\n" +
-	"\x13playing_session_ids\x18\x15 \x03(\x06R\x11playingSessionIds\x1a@\n" +
+	"\x13playing_session_ids\x18\x15 \x03(\x06R\x11playingSessionIds\x12E\n" +
+	"\fpeer_remuxes\x18\x16 \x01(\v2\".playhead.scheduler.v1.RemuxReportR\vpeerRemuxes\x1a@\n" +
 	"\x12WorkerChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10\"I\n" +
@@ -918,35 +1090,38 @@ func file_schedulerpb_demand_proto_rawDescGZIP() []byte {
 	return file_schedulerpb_demand_proto_rawDescData
 }
 
-var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_schedulerpb_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_schedulerpb_demand_proto_goTypes = []any{
 	(*TitleRef)(nil),       // 0: playhead.scheduler.v1.TitleRef
 	(*Demand)(nil),         // 1: playhead.scheduler.v1.Demand
 	(*NodeState)(nil),      // 2: playhead.scheduler.v1.NodeState
 	(*DemandBatch)(nil),    // 3: playhead.scheduler.v1.DemandBatch
 	(*GatewayState)(nil),   // 4: playhead.scheduler.v1.GatewayState
-	(*DemandReply)(nil),    // 5: playhead.scheduler.v1.DemandReply
-	(*SchedulerState)(nil), // 6: playhead.scheduler.v1.SchedulerState
-	(*Failure)(nil),        // 7: playhead.scheduler.v1.Failure
-	nil,                    // 8: playhead.scheduler.v1.DemandReply.SessionStatesEntry
-	nil,                    // 9: playhead.scheduler.v1.SchedulerState.WorkerChangesEntry
+	(*RemuxReport)(nil),    // 5: playhead.scheduler.v1.RemuxReport
+	(*DemandReply)(nil),    // 6: playhead.scheduler.v1.DemandReply
+	(*SchedulerState)(nil), // 7: playhead.scheduler.v1.SchedulerState
+	(*Failure)(nil),        // 8: playhead.scheduler.v1.Failure
+	nil,                    // 9: playhead.scheduler.v1.DemandReply.SessionStatesEntry
+	nil,                    // 10: playhead.scheduler.v1.SchedulerState.WorkerChangesEntry
 }
 var file_schedulerpb_demand_proto_depIdxs = []int32{
-	0, // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
-	1, // 1: playhead.scheduler.v1.DemandBatch.stated:type_name -> playhead.scheduler.v1.Demand
-	2, // 2: playhead.scheduler.v1.DemandBatch.node:type_name -> playhead.scheduler.v1.NodeState
-	4, // 3: playhead.scheduler.v1.DemandBatch.state:type_name -> playhead.scheduler.v1.GatewayState
-	6, // 4: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.SchedulerState
-	7, // 5: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
-	8, // 6: playhead.scheduler.v1.DemandReply.session_states:type_name -> playhead.scheduler.v1.DemandReply.SessionStatesEntry
-	9, // 7: playhead.scheduler.v1.SchedulerState.worker_changes:type_name -> playhead.scheduler.v1.SchedulerState.WorkerChangesEntry
-	3, // 8: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
-	5, // 9: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: playhead.scheduler.v1.Demand.title:type_name -> playhead.scheduler.v1.TitleRef
+	1,  // 1: playhead.scheduler.v1.DemandBatch.stated:type_name -> playhead.scheduler.v1.Demand
+	2,  // 2: playhead.scheduler.v1.DemandBatch.node:type_name -> playhead.scheduler.v1.NodeState
+	4,  // 3: playhead.scheduler.v1.DemandBatch.state:type_name -> playhead.scheduler.v1.GatewayState
+	5,  // 4: playhead.scheduler.v1.GatewayState.remuxes:type_name -> playhead.scheduler.v1.RemuxReport
+	7,  // 5: playhead.scheduler.v1.DemandReply.state:type_name -> playhead.scheduler.v1.SchedulerState
+	8,  // 6: playhead.scheduler.v1.DemandReply.failures:type_name -> playhead.scheduler.v1.Failure
+	9,  // 7: playhead.scheduler.v1.DemandReply.session_states:type_name -> playhead.scheduler.v1.DemandReply.SessionStatesEntry
+	10, // 8: playhead.scheduler.v1.SchedulerState.worker_changes:type_name -> playhead.scheduler.v1.SchedulerState.WorkerChangesEntry
+	5,  // 9: playhead.scheduler.v1.SchedulerState.peer_remuxes:type_name -> playhead.scheduler.v1.RemuxReport
+	3,  // 10: playhead.scheduler.v1.DemandService.StreamDemand:input_type -> playhead.scheduler.v1.DemandBatch
+	6,  // 11: playhead.scheduler.v1.DemandService.StreamDemand:output_type -> playhead.scheduler.v1.DemandReply
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_schedulerpb_demand_proto_init() }
@@ -961,7 +1136,7 @@ func file_schedulerpb_demand_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schedulerpb_demand_proto_rawDesc), len(file_schedulerpb_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/credential/token"
+	"github.com/dimora/playhead/internal/demand"
 	"github.com/dimora/playhead/internal/gateway/health"
 	"github.com/dimora/playhead/internal/gateway/httpapi"
 	"github.com/dimora/playhead/internal/gateway/prepare"
@@ -32,6 +33,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 	"github.com/dimora/playhead/internal/source"
 	"github.com/dimora/playhead/internal/store/storeclient"
+	"github.com/dimora/playhead/internal/wait"
 	"github.com/dimora/playhead/internal/worker/workerclient"
 	"github.com/dimora/playhead/web"
 )
@@ -151,7 +153,18 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	addJobs(componentContext, &api, config.Store, config.Profile, &failures)
 	components.Go(func() { api.Jobs.Run(componentContext) })
+	waitForScheduler(ctx, router)
 	return serveAPI(ctx, n, config, api, newReadinessCheck(ctx, contacts, router, config.Store, view.IsCutOff))
+}
+
+// waitForScheduler waits up to firstContactTimeout for the playing sessions and the capacity that other gateways know.
+func waitForScheduler(ctx context.Context, router *schedulerclient.Router) {
+	const firstContactTimeout, pollInterval = 500 * time.Millisecond, 5 * time.Millisecond
+	for startedAt := time.Now(); !router.HasReachableScheduler() && time.Since(startedAt) < firstContactTimeout; {
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
 }
 
 // serveAPI returns when ctx is done and the requests in progress have drained.
@@ -180,6 +193,8 @@ func startSessions(
 	}
 	config.GetOwnDelay, config.GetAdmissionRate = probe.getDelay, func() float64 { return table.GetStartRate() }
 	config.OnPlayingSessions = func(sessionIDs []uint64) { table.AddRemoteSessions(sessionIDs) }
+	config.ReportRemuxes = func() (demand.Usage, demand.CapacityEstimate) { return table.Remuxes.GetUsage() }
+	config.OnPeerRemuxes = func(usage demand.Usage, estimate demand.CapacityEstimate) { table.Remuxes.SetPeers(usage, estimate) }
 	if router, err = schedulerclient.NewRouter(config); err != nil {
 		return nil, nil, err
 	}

@@ -39,6 +39,8 @@ type gateway struct {
 	sessionStates map[uint64]uint32
 	// playingSessionIDs is the next schedulerpb.SchedulerState.PlayingSessionIds.
 	playingSessionIDs []uint64
+	// usage is the latest that the gateway has reported. admissionRelay.totalUsage includes countedUsage.
+	usage, countedUsage demand.Usage
 }
 
 // StreamDemand implements schedulerpb.DemandServiceServer.
@@ -50,6 +52,7 @@ func (s *server) StreamDemand(demands schedulerpb.DemandService_StreamDemandServ
 		s.connectionCount++
 		sender.id = dispatch.GatewayID(s.connectionCount)
 		s.gateways[sender.id], sender.workerChanges = sender, s.listWorkerAddressesLocked()
+		sender.playingSessionIDs = s.relay.listSessions()
 	})
 	defer s.update(func(now time.Duration) {
 		s.dispatcher.RemoveGateway(now, sender.id)
@@ -85,7 +88,7 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 		if batch.GetState() != nil && !sender.outbox.IsClosed() {
 			s.dispatcher.SetGatewayState(sender.id, state)
 		}
-		s.relayPlayingSessionsLocked(sender, batch.GetPlayingSessionIds())
+		s.relayBatchLocked(now, sender, batch)
 		for _, id := range batch.GetMovedIds() {
 			s.dispatcher.HandOverDemand(now, sender.id, demand.ID(id))
 		}
@@ -104,17 +107,6 @@ func (s *server) applyBatch(sender *gateway, batch *schedulerpb.DemandBatch) err
 		})
 	}
 	return nil
-}
-
-func (s *server) relayPlayingSessionsLocked(sender *gateway, sessionIDs []uint64) {
-	if len(sessionIDs) == 0 {
-		return
-	}
-	for _, receiver := range s.gateways {
-		if receiver != sender {
-			receiver.playingSessionIDs = append(receiver.playingSessionIDs, sessionIDs...)
-		}
-	}
 }
 
 func decodeGatewayState(message *schedulerpb.GatewayState) (ledger.GatewayState, error) {
@@ -165,7 +157,7 @@ func (s *server) sendStateLocked(receiver *gateway) {
 		}
 	}
 	state.WorkerChanges, receiver.workerChanges = receiver.workerChanges, map[string]bool{}
-	state.PlayingSessionIds, receiver.playingSessionIDs = receiver.playingSessionIDs, nil
+	s.relay.fillState(time.Since(s.startedAt), receiver, state)
 	receiver.outbox.Enqueue(&schedulerpb.DemandReply{State: state})
 }
 

@@ -87,6 +87,7 @@ type server struct {
 	workerAddresses           map[string]int
 	gatewayNodes, workerNodes nodeTable
 	audiences                 map[string]reportedAudience
+	relay                     admissionRelay
 	// externalHost is the first address of this machine, other than loopback, that a node has dialled.
 	externalHost string
 	// unflushedGateways lists the gateways that have unsent session states.
@@ -202,6 +203,7 @@ func (s *server) tick() {
 			s.storeOutageTicks = 0
 		}
 		s.closeSilentGatewaysLocked()
+		s.updateRelayLocked(now)
 		s.dispatcher.SetStoreBackpressure(backpressure)
 		s.dispatcher.SetStoreCapacity(capacity)
 		s.dispatcher.Tick(now)

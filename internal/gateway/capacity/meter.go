@@ -1,62 +1,45 @@
-// Package capacity tells whether a resource of unknown size has capacity for another viewer, from the operations that a
-// gateway has given it. Only Ingress limits operations. See journal/admission-of-originals.md.
+// Package capacity tells whether a resource of unknown size has capacity for another viewer, from the operations that the
+// gateways have given it. Only Ingress limits operations. See journal/admission-of-originals.md.
 package capacity
 
 import (
+	"cmp"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/dimora/playhead/internal/average"
+	"github.com/dimora/playhead/internal/demand"
 )
 
 const (
 	// TickInterval is the resolution of all times.
 	TickInterval = 100 * time.Millisecond
-	// maxQueueDelay is the wait, beyond the base latency, that the operations of newcomers may cause.
-	maxQueueDelay = 500 * time.Millisecond
-	// saturationDelay is the mean wait from which a sample can show that the resource worked at its capacity.
-	saturationDelay = maxQueueDelay / 2
-	// The capacity is the mean rate of about capacitySpan such samples, in the latest run of at least minSaturatedCount.
-	capacitySpan, minSaturatedCount = 8, 2
-	// A wait of criticalDelay counts as a queue whatever its cause. It is just below the bound of recordEnd.
-	criticalDelay = 900 * time.Millisecond
-	// A load of surgeFactor times the earlier one explains a sudden wait.
-	surgeFactor = 1.3
-	// A wait that has lasted for stableCount samples, and is no queue, becomes part of the base latency.
-	stableCount = 4
-	// Up to maxSteadyRateShare of Meter.promptRate the load has not risen, and below maxReducedRateShare it has fallen.
-	maxSteadyRateShare, maxReducedRateShare = 1.1, 0.95
-	// Above minRecurrenceShare of a recently measured capacity, every lasting wait is a queue.
-	minRecurrenceShare = 0.7
-	// A time without ends in which minMissedCount operations would usually end is a pause.
-	minMissedCount = 5
-	// No operation is open during a pause of the gateway itself. Beyond maxOwnPause, that is taken for idle time.
-	maxOwnPause = 2 * time.Second
-	// confirmationDelay is the mean wait that shows that a load near the measured capacity is still near the true one.
-	confirmationDelay = 75 * time.Millisecond
-	// The base latency is the lowest mean of the last one or two basePeriods. A higher one than maxBaseLatency is a queue.
-	basePeriod, maxBaseLatency = 30 * time.Second, 2 * time.Second
-	// initialWindow operations may be open before any has ended. A newcomer counts as startOperationCount until its own show.
-	initialWindow, startOperationCount = 32, 2
+	// maxQueueDelay is the wait, beyond the base latency, that a burst of newcomers may cause.
+	maxQueueDelay = 400 * time.Millisecond
+	// maxOwnDelay is the argument of SetOwnDelay above which no newcomer starts.
+	maxOwnDelay = 150 * time.Millisecond
+	// maxLatency bounds each latency, so that a few very slow operations, as of one title or worker, do not outweigh the others.
+	maxLatency = 3 * time.Second
+	// During a longer wait, operations may start at maxPaceShare of the rate at which they end, plus its standard deviation.
+	maxPaceShare = 1.1
+	// Before any operation has ended, initialWindow may be open on all gateways together, but minWindow on each.
+	initialWindow, minWindow = 32, 8
+	// A newcomer counts as startOperationCount operations until its own show.
+	startOperationCount = 2
 	// startTicks is the time for which those count as load, because a response starts only after its remux.
 	startTicks = 5
-	// A sample has at least minSampleCount operations, and lasts at least minSampleDuration.
-	minSampleCount, minSampleDuration = 8, time.Second
+	// A sample has at least minSampleCount operations, and lasts at least sampleTicks.
+	minSampleCount, sampleTicks = 8, int(time.Second / TickInterval)
 	// loadPeriod is the time over which started operations count as the load. It covers a usual GOP.
 	loadPeriod = 4 * time.Second
-	// The mean of rateCount samples counts too, or each dip of the load would admit further viewers permanently.
-	rateCount = 12
-	// targetUtilization allows for seeks, and for the error of the measured capacity.
-	targetUtilization = 0.85
-	// Without further saturation, the assumed capacity grows with the cube of the time, and has doubled after doublingTime.
-	// A single saturation can be a temporary loss of capacity, so firstDoublingTime applies until there is a second one.
-	doublingTime, firstDoublingTime = time.Minute, 12 * time.Second
+	// After peerTimeout without SetPeers, each of the other gateways is assumed to have the usage of this one.
+	peerTimeout = time.Second
+	// A few viewers fit on any resource. Up to minLoad, its saturation has another cause, such as a scan.
+	minLoad = 2
 	// minKnownUtilization is the lowest reported utilization from which the capacity can be extrapolated.
 	minKnownUtilization = 0.5
 
-	tickCount, recentRateCount = int(loadPeriod / TickInterval), int(loadPeriod / minSampleDuration)
+	loadTicks = int(loadPeriod / TickInterval)
 )
 
 // State tells whether a newcomer may start.
@@ -74,7 +57,8 @@ const (
 
 // tick counts the operations of one TickInterval. openCount covers those that started in it.
 type tick struct {
-	startedCount, openCount, endedCount int
+	startedCount, openCount, endedCount, retriedCount, abandonedCount int
+	latencySum                                                        time.Duration
 	// newcomerCount is in operations, which are assumed to last for that tick.
 	newcomerCount int
 	// expectedCount is in operations that newcomers are about to start.
@@ -83,50 +67,25 @@ type tick struct {
 
 // Meter measures one resource. The zero value is ready, and safe for concurrent use.
 type Meter struct {
-	// IsLink, if set before the first call, makes every saturated sample count, also those of earlier runs.
-	// The flows that share a link end together, so a few samples can have 1.8 times its rate.
+	// IsLink, if set before the first call, means that every wait of an operation is a queue.
 	IsLink bool
 
 	mutex  sync.Mutex
 	origin time.Time
-	// ticks is indexed by the number of a tick, modulo tickCount. tickNumber is that of the current one.
-	ticks      [tickCount]tick
+	// ticks is indexed by the number of a tick, modulo loadTicks. tickNumber is that of the current one.
+	ticks      [loadTicks]tick
 	tickNumber int
-
 	// latestWeight is that of the latest operation.
 	latestWeight int
-	// The current sample has had sampleCount operations since sampleStart, with a total of sampleLatency.
-	// promptCount of them have waited at most saturationDelay.
-	sampleStart, sampleLatency time.Duration
-	sampleCount, promptCount   int
-	// rates holds the operations per second of the latest samples, the oldest first.
-	rates [rateCount]float64
-	// latencies holds their mean latencies in seconds.
-	latencies [rateCount]float64
-	// delays holds the mean waits of the two latest samples, the oldest first.
-	delays [2]time.Duration
-	// baseLatencies holds the lowest mean of the previous and of the current basePeriod. Zero is unknown.
-	baseLatencies [2]time.Duration
-	baseStart     time.Duration
-	// capacity is in operations per second, or zero if the resource has not been saturated. It was last at its limit at saturatedAt.
-	capacity    average.Moving
-	saturatedAt time.Duration
-	// hasRecurred means that the latest run of saturated samples began within doublingTime of saturatedAt.
-	hasRecurred bool
-	// saturatedCount is the number of consecutive samples, up to the latest, whose wait exceeds saturationDelay.
-	saturatedCount int
-	// peakDelay is the longest wait among those samples.
-	peakDelay time.Duration
-	// hasQueue means that isQueue has held for one of those samples.
-	hasQueue bool
-	// promptRate is the mean of rates at the latest time when their mean wait was at most half of saturationDelay, or zero.
-	promptRate float64
-	// delayedAt is the latest time at which saturatedCount was at least minSaturatedCount, or zero.
-	delayedAt time.Duration
-	// latestEnd is the time at which an operation last ended. Waits before recoveryEnd result from a pause of the resource.
-	latestEnd, recoveryEnd time.Duration
-	// ownDelay is the argument of SetOwnDelay.
-	ownDelay time.Duration
+	// peers is the argument of SetPeers at peersSetAt.
+	peers      demand.Usage
+	peersSetAt time.Duration
+	// pending is the sum of the usage of all gateways in pendingSeconds, which has too few operations for a sample.
+	pending        demand.Usage
+	pendingSeconds float64
+	// limit applies to the load of all gateways. ownLimit applies to this one's, and follows ownDelay.
+	limit, ownLimit loadLimit
+	ownDelay        time.Duration
 }
 
 // Operation is a result of StartOperation.
@@ -135,7 +94,7 @@ type Operation struct {
 	weight    int
 }
 
-// StartOperation counts an operation as open until EndOperation. One that the resource has refused should not be ended.
+// StartOperation counts an operation as open until EndOperation.
 func (m *Meter) StartOperation() Operation { return m.StartWeightedOperation(1) }
 
 // StartWeightedOperation is StartOperation for one that counts as weight operations.
@@ -154,227 +113,125 @@ func (m *Meter) EndOperation(operation Operation, isDone bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := m.advanceLocked()
-	if age := m.tickNumber - int(operation.startedAt/TickInterval); age < tickCount {
+	if age := m.tickNumber - int(operation.startedAt/TickInterval); age < loadTicks {
 		m.getTick(age).openCount -= operation.weight
 	}
-	if isDone {
-		m.recordEnd(now, operation.weight, now-operation.startedAt)
+	if !isDone {
+		m.getTick(0).abandonedCount += operation.weight
+		return
 	}
+	m.recordEnd(now, operation.weight, now-operation.startedAt)
+}
+
+// addOperation counts an operation that has just ended, and that was not expected to.
+func (m *Meter) addOperation(latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordEnd(m.advanceLocked(), 1, latency)
+	m.getTick(0).startedCount++
+}
+
+func (m *Meter) recordEnd(now time.Duration, weight int, latency time.Duration) {
+	latency = min(latency, maxLatency)
+	m.getTick(0).endedCount += weight
+	m.getTick(0).latencySum += time.Duration(weight) * latency
+	if m.limit.getBaseLatency() == 0 { // A burst builds a queue before the first sample ends.
+		m.limit.setFirstLatency(now, latency.Seconds())
+	}
+}
+
+// addRetry records that an operation which has just ended was refused at first.
+func (m *Meter) addRetry() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advanceLocked()
+	m.getTick(0).retriedCount++
 }
 
 // SetOwnDelay sets the time for which requests wait for the gateway's CPU or Ingress before they start an operation.
 func (m *Meter) SetOwnDelay(delay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.advanceLocked()
 	m.ownDelay = delay
+}
+
+// GetUsage returns what this gateway contributes to SetPeers of the others that share the resource.
+func (m *Meter) GetUsage() (demand.Usage, demand.CapacityEstimate) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.advanceLocked()
+	return m.computeUsage(), m.limit.getEstimate(now)
+}
+
+// SetPeers sets the total usage of the other gateways. A meter without any sample also takes estimate, because it
+// would otherwise admit newcomers to a full resource until that has a queue again.
+func (m *Meter) SetPeers(peers demand.Usage, estimate demand.CapacityEstimate) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.peers, m.peersSetAt = peers, m.advanceLocked(); m.limit.getBaseLatency() == 0 {
+		m.limit.setEstimate(m.peersSetAt, estimate)
+	}
 }
 
 // GetLastingDelay returns the lesser mean wait of the two latest samples. It is zero for an idle resource.
 func (m *Meter) GetLastingDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.advanceLocked()-m.sampleStart > loadPeriod {
+	if m.advanceLocked(); m.pendingSeconds >= loadPeriod.Seconds() {
 		return 0
 	}
-	return min(m.delays[0], m.delays[1])
-}
-
-// addOperation counts an operation that another node has timed.
-func (m *Meter) addOperation(latency time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.recordEnd(m.advanceLocked(), 1, latency)
-}
-
-// wasSaturated reports whether the resource has had a lasting wait within doublingTime.
-func (m *Meter) wasSaturated() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.delayedAt > 0 && m.advanceLocked()-m.delayedAt < doublingTime
-}
-
-func (m *Meter) recordEnd(now time.Duration, weight int, latency time.Duration) {
-	m.getTick(0).endedCount += weight
-	m.detectPause(now, weight, latency)
-	// The bound keeps a few very slow operations, as of one title or worker, from looking like a queue of all.
-	m.sampleLatency += time.Duration(weight) * min(latency+m.ownDelay, 2*m.getMaxLatency())
-	if latency+m.ownDelay <= m.getBaseLatency()+saturationDelay {
-		m.promptCount += weight
-	}
-	if m.sampleCount += weight; m.sampleCount >= minSampleCount && now-m.sampleStart >= minSampleDuration {
-		m.endSample(now)
-	}
-}
-
-// detectPause follows the end of an operation. A saturated resource keeps ending operations, whereas a paused one ends none.
-// The rate at which it then catches up follows the demand, and says nothing about its capacity.
-func (m *Meter) detectPause(now time.Duration, weight int, latency time.Duration) {
-	gap := min(now-m.latestEnd, max(latency, maxOwnPause))
-	missedCount := gap.Seconds() * computeMean(m.getRecentRates()) / float64(weight)
-	if m.latestEnd = now; gap > maxQueueDelay && missedCount >= minMissedCount && m.saturatedCount == 0 {
-		m.recoveryEnd = now + gap + minSaturatedCount*minSampleDuration
-	}
-}
-
-func (m *Meter) endSample(now time.Duration) {
-	latency, rate := m.sampleLatency/time.Duration(m.sampleCount), float64(m.sampleCount)/(now-m.sampleStart).Seconds()
-	// A queue delays most operations. A paused or unreachable part of the resource delays only its own.
-	areMostDelayed := m.IsLink || 2*m.promptCount < m.sampleCount || m.saturatedCount >= minSaturatedCount
-	m.sampleStart, m.sampleLatency, m.sampleCount, m.promptCount = now, 0, 0, 0
-	copy(m.rates[:], m.rates[1:])
-	copy(m.latencies[:], m.latencies[1:])
-	m.rates[rateCount-1], m.latencies[rateCount-1] = rate, latency.Seconds()
-	if now-m.baseStart >= basePeriod {
-		m.baseLatencies, m.baseStart = [...]time.Duration{m.baseLatencies[1], 0}, now
-	}
-	if m.baseLatencies[1] == 0 || latency < m.baseLatencies[1] {
-		m.baseLatencies[1] = max(latency, 1)
-	}
-	if max(latency.Seconds(), computeMean(m.latencies[:])) <= (m.getBaseLatency() + saturationDelay/2).Seconds() {
-		m.promptRate = computeMean(m.rates[:])
-	}
-	if m.delays = [...]time.Duration{m.delays[1], latency - m.getBaseLatency()}; now >= m.recoveryEnd && areMostDelayed {
-		m.updateCapacity(now, m.delays[1])
-	} else {
-		m.updateCapacity(now, 0)
-	}
-}
-
-// updateCapacity follows a sample whose operations have waited for delay. One saturated sample can be a pause of the resource.
-func (m *Meter) updateCapacity(now, delay time.Duration) {
-	if m.saturatedCount++; delay <= saturationDelay {
-		m.saturatedCount, m.peakDelay, m.hasQueue = 0, 0, false
-	}
-	switch rate := m.rates[rateCount-1]; {
-	case m.saturatedCount >= minSaturatedCount:
-		m.delayedAt = now
-		m.addDelayedSample(now, delay)
-	case m.capacity.Mean == 0:
-	// A fault can leave a slightly higher latency, which would confirm the limit of its stall for as long as it lasts.
-	case (m.hasRecurred || m.IsLink) && delay > confirmationDelay && rate > targetUtilization*m.capacity.Mean:
-		m.saturatedAt = now
-	case m.IsLink:
-		m.capacity.Mean = max(m.capacity.Mean, computeMean(m.getRecentRates()))
-	case computeMean(m.getRecentRates()) > m.capacity.Mean: // The loss of capacity was temporary.
-		m.capacity = average.Moving{}
-	}
-	m.peakDelay = max(m.peakDelay, delay)
-}
-
-// addDelayedSample follows a lasting wait, which is either a queue or a higher latency that no refusal would lower.
-// See journal/delay-or-queue.md.
-func (m *Meter) addDelayedSample(now, delay time.Duration) {
-	var startedCount int
-	for _, counted := range m.ticks {
-		startedCount += counted.startedCount
-	}
-	load := float64(startedCount) / loadPeriod.Seconds()
-	isRecurrence := m.capacity.Mean > 0 && now-m.saturatedAt <= doublingTime && load > minRecurrenceShare*m.capacity.Mean
-	switch {
-	case !m.hasQueue && (isRecurrence || m.isQueue(load, delay)):
-		if m.hasQueue = true; isRecurrence {
-			m.promptRate = 0 // Admission keeps a saturated resource near its capacity, where a queue can stay constant.
-		}
-		m.addSaturatedSample(now, delay, true)
-	case m.isStable(delay):
-		base := time.Duration(computeMean(m.latencies[rateCount-stableCount:]) * float64(time.Second))
-		m.baseLatencies, m.baseStart = [...]time.Duration{base, base}, now
-		m.capacity, m.saturatedCount, m.hasQueue = average.Moving{}, 0, false
-	case m.hasQueue:
-		m.addSaturatedSample(now, delay, false)
-	}
-}
-
-// isQueue reports whether delay threatens the viewers' deadlines, follows a surge of load, or keeps growing.
-func (m *Meter) isQueue(load float64, delay time.Duration) bool {
-	isCritical := min(m.delays[0], delay) >= criticalDelay || m.getBaseLatency()+delay > maxBaseLatency
-	isSurge := load > surgeFactor*computeMean(m.rates[:rateCount-recentRateCount])
-	hasGrown := isGrowing(m.latencies[:], 1) || isGrowing(m.latencies[:], rateCount/4)
-	return m.IsLink || m.ownDelay > confirmationDelay || isCritical || isSurge ||
-		hasGrown && (delay > maxQueueDelay || load > maxSteadyRateShare*m.promptRate)
-}
-
-// isStable reports whether delay is constant, at a rate that has had no wait before. After hasQueue it needs more evidence.
-func (m *Meter) isStable(delay time.Duration) bool {
-	count, maxRise, isRateKnown := stableCount, delay.Seconds()/16, computeMean(m.rates[:]) < maxSteadyRateShare*m.promptRate
-	if m.hasQueue {
-		count, maxRise = 2*stableCount, delay.Seconds()/10
-		isRateKnown = computeMean(m.rates[rateCount-count:]) < maxReducedRateShare*m.promptRate
-	}
-	recent := m.latencies[rateCount-count:]
-	rise := computeMean(recent[count/2:]) - computeMean(recent[:count/2])
-	return m.saturatedCount >= count && isRateKnown && rise < maxRise && rise > -delay.Seconds()/4 &&
-		delay < criticalDelay && !m.IsLink && m.ownDelay <= confirmationDelay
-}
-
-// isGrowing reports whether the mean of span latencies has risen three times, to above all earlier latencies.
-// A step raises it at most twice.
-func isGrowing(latencies []float64, span int) bool {
-	var means [4]float64
-	start := len(latencies) - len(means)*span
-	for index := range means {
-		means[index] = computeMean(latencies[start+index*span:][:span])
-	}
-	rise := means[3] - means[0]
-	return means[3]-slices.Max(latencies[:start+span]) > saturationDelay.Seconds()/2 &&
-		means[1]-means[0] > rise/10 && means[2]-means[1] > rise/10 && means[3]-means[2] > rise/5
-}
-
-func (m *Meter) addSaturatedSample(now, delay time.Duration, isFirst bool) {
-	if isFirst {
-		m.hasRecurred = m.capacity.Mean > 0 && now-m.saturatedAt <= doublingTime
-	}
-	// A queue can grow because the resource has stalled, so only the samples from its peak on show the capacity.
-	isPeak := delay > m.peakDelay && !m.IsLink
-	if isPeak || isFirst && (!m.IsLink || !m.hasRecurred) {
-		m.capacity = average.Moving{}
-	}
-	if isFirst && !isPeak {
-		m.capacity.AddSample(m.rates[rateCount-2], capacitySpan)
-	}
-	m.capacity.AddSample(m.rates[rateCount-1], capacitySpan)
-	m.saturatedAt = now
-}
-
-func (m *Meter) getRecentRates() []float64 { return m.rates[rateCount-recentRateCount:] }
-
-func computeMean(values []float64) (mean float64) {
-	for _, value := range values {
-		mean += value / float64(len(values))
-	}
-	return mean
-}
-
-func (m *Meter) getBaseLatency() time.Duration {
-	base := maxBaseLatency
-	for _, latency := range m.baseLatencies {
-		if latency > 0 {
-			base = min(base, latency)
-		}
-	}
-	return base
-}
-
-// getMaxLatency allows a slow resource half of its base latency, because its open operations vary by more than maxQueueDelay.
-func (m *Meter) getMaxLatency() time.Duration {
-	base := m.getBaseLatency()
-	return base + max(maxQueueDelay, base/2)
+	return time.Duration((m.limit.getLastingLatency() - m.limit.getBaseLatency()) * float64(time.Second))
 }
 
 // getTick returns the tick that is age ticks before the current one.
-func (m *Meter) getTick(age int) *tick { return &m.ticks[(m.tickNumber-age+tickCount)%tickCount] }
+func (m *Meter) getTick(age int) *tick { return &m.ticks[(m.tickNumber-age+loadTicks)%loadTicks] }
 
 // advanceLocked returns the time since origin, and makes its tick the current one.
 func (m *Meter) advanceLocked() time.Duration {
 	if m.origin.IsZero() {
-		m.origin = time.Now().Add(-minSampleDuration) // The first sample then ends before a burst has built a queue.
+		m.origin, m.limit.isWaitQueue, m.ownLimit.isWaitQueue = time.Now(), m.IsLink, true
 	}
 	now := time.Since(m.origin)
-	for m.tickNumber = max(m.tickNumber, int(now/TickInterval)-tickCount); m.tickNumber < int(now/TickInterval); {
+	for m.tickNumber = max(m.tickNumber, int(now/TickInterval)-2*loadTicks); m.tickNumber < int(now/TickInterval); {
 		m.tickNumber++
-		*m.getTick(0) = tick{}
+		if *m.getTick(0) = (tick{}); m.tickNumber%sampleTicks == 0 {
+			m.endSecond(time.Duration(m.tickNumber) * TickInterval)
+		}
 	}
 	return now
+}
+
+func (m *Meter) endSecond(now time.Duration) {
+	own := m.computeUsage()
+	m.ownLimit.addSample(now, sample{startRate: own.StartRate, endRate: own.EndRate, latency: m.ownDelay.Seconds()})
+	if m.pending, m.pendingSeconds = m.pending.AddScaled(m.addPeers(now, own), 1), m.pendingSeconds+1; m.pending.EndRate >= minSampleCount {
+		mean := demand.Usage{}.AddScaled(m.pending, 1/m.pendingSeconds)
+		m.limit.addSample(now, sample{mean.StartRate, mean.EndRate, mean.RetriedRate, mean.LatencySum / mean.EndRate})
+		m.pending, m.pendingSeconds = demand.Usage{}, 0
+	}
+}
+
+func (m *Meter) computeUsage() demand.Usage {
+	usage := demand.Usage{GatewayCount: 1}
+	for age := range loadTicks {
+		counted := m.getTick(age)
+		if usage.Load += float64(counted.startedCount) / loadPeriod.Seconds(); age > 0 && age <= sampleTicks {
+			usage.StartRate += float64(counted.startedCount - counted.abandonedCount)
+			usage.EndRate += float64(counted.endedCount)
+			usage.RetriedRate += float64(counted.retriedCount)
+			usage.LatencySum += counted.latencySum.Seconds()
+		}
+	}
+	return usage
+}
+
+// addPeers returns the usage of all gateways.
+func (m *Meter) addPeers(now time.Duration, own demand.Usage) demand.Usage {
+	if now-m.peersSetAt > peerTimeout {
+		return own.AddScaled(own, m.peers.GatewayCount)
+	}
+	return own.AddScaled(m.peers, 1)
 }
 
 // GetState returns the state for a newcomer. utilization is what the owner of the resource has counted, or zero.
@@ -382,6 +239,13 @@ func (m *Meter) GetState(utilization float64) State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.computeStateLocked(utilization)
+}
+
+// IsGatewayLimiting reports whether newcomers wait because of SetOwnDelay, which other gateways do not share.
+func (m *Meter) IsGatewayLimiting() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.computeOwnState(m.advanceLocked()) != Free
 }
 
 // AdmitNewcomer is GetState, and counts the first operations of a newcomer if the result is Free.
@@ -405,48 +269,71 @@ func (m *Meter) ExpectNewcomer() {
 }
 
 func (m *Meter) computeStateLocked(utilization float64) State {
-	now, windowTicks := m.advanceLocked(), int(m.getMaxLatency()/TickInterval)
-	openCount := m.getTick(0).newcomerCount
-	var startedCount, endedCount, newcomerCount int
-	for age := range tickCount {
-		counted := m.getTick(age)
-		if startedCount += counted.startedCount; age <= 2*windowTicks {
-			openCount += counted.openCount
-		}
-		if age < startTicks {
-			startedCount += counted.expectedCount
-		}
-		if age > 0 && age <= windowTicks {
-			endedCount, newcomerCount = endedCount+counted.endedCount, newcomerCount+counted.newcomerCount
-		}
+	now := m.advanceLocked()
+	total := m.addPeers(now, m.computeUsage())
+	expectedCount := total.GatewayCount * m.countExpected() // The other gateways may be admitting as many newcomers.
+	total.Load, total.StartRate = total.Load+expectedCount/loadPeriod.Seconds(), total.StartRate+expectedCount
+	maxLoad, rate := m.limit.computeMaxLoad(now), max(m.limit.computeRate(3), m.limit.meanRate)
+	if utilization > minKnownUtilization {
+		maxLoad = min(maxLoad, max(rate, initialWindow/loadPeriod.Seconds())/utilization)
 	}
-	load := max(float64(startedCount)/loadPeriod.Seconds(), computeMean(m.rates[:]))
-	isExhausted := utilization >= 1 || m.hasQueue || load > m.computeMaxRate(now, utilization)
-	switch {
-	// A few viewers fit on any resource, so its load then has another cause, such as a scan.
-	case isExhausted && startedCount > minSampleCount:
+	if total.Load > minLoad && (utilization >= 1 || max(total.Load, m.limit.meanRate) > maxLoad) {
 		return Full
-	case m.ownDelay > confirmationDelay && startedCount > minSampleCount:
-		return Queued
-	// By Little's law, no more operations are open than end within their latency. Newcomers may need none of their own.
-	case openCount >= max(endedCount, newcomerCount, initialWindow):
+	} else if state := m.computeOwnState(now); state != Free {
+		return state
+	} else if total.Load > minLoad && total.StartRate > m.limit.computeMaxLoad(now)/targetUtilization {
+		return Queued // The load shows a burst only over loadPeriod.
+	}
+	// If a wait is a queue, this pace makes it grow, which sets a limit. Any other wait delays no steady arrivals.
+	if m.hasWindow() || !m.IsLink && !m.isStalled() && total.StartRate < maxPaceShare*rate+math.Sqrt(rate) {
+		return Free
+	}
+	return Queued
+}
+
+func (m *Meter) computeOwnState(now time.Duration) State {
+	switch load := m.computeUsage().Load + m.countExpected()/loadPeriod.Seconds(); {
+	case load <= minLoad:
+		return Free
+	case max(load, m.ownLimit.meanRate) > m.ownLimit.computeMaxLoad(now):
+		return Full
+	case m.ownDelay > maxOwnDelay:
 		return Queued
 	default:
 		return Free
 	}
 }
 
-// computeMaxRate returns the operations per second up to which newcomers start, or +Inf.
-func (m *Meter) computeMaxRate(now time.Duration, utilization float64) float64 {
-	maxRate, period := math.Inf(1), firstDoublingTime
-	if m.hasRecurred {
-		period = doublingTime
+// countExpected returns the operations that recent newcomers are about to start.
+func (m *Meter) countExpected() (count float64) {
+	for age := range startTicks {
+		count += float64(m.getTick(age).expectedCount)
 	}
-	if age := (now - m.saturatedAt).Seconds() / period.Seconds(); m.capacity.Mean > 0 {
-		maxRate = targetUtilization * m.capacity.Mean * (1 + age*age*age)
+	return count
+}
+
+// hasWindow reports whether the open operations end within maxQueueDelay beyond the base latency, by Little's law.
+func (m *Meter) hasWindow() bool {
+	// The open operations of a slow resource vary by more than maxQueueDelay.
+	base := min(cmp.Or(m.limit.getBaseLatency(), criticalLatency), criticalLatency)
+	windowTicks := int((base + max(maxQueueDelay.Seconds(), base/2)) / TickInterval.Seconds())
+	openCount := m.getTick(0).newcomerCount
+	var endedCount, newcomerCount int
+	for age := range min(2*windowTicks+1, loadTicks) {
+		counted := m.getTick(age)
+		if openCount += counted.openCount; age > 0 && age <= windowTicks {
+			endedCount, newcomerCount = endedCount+counted.endedCount, newcomerCount+counted.newcomerCount
+		}
 	}
-	if utilization > minKnownUtilization {
-		maxRate = min(maxRate, max(computeMean(m.getRecentRates()), initialWindow/loadPeriod.Seconds())/utilization)
+	// Newcomers may need no operations of their own.
+	return openCount < max(endedCount, newcomerCount, initialWindow/(1+int(m.peers.GatewayCount)), minWindow)
+}
+
+// isStalled reports whether the open operations need more than criticalLatency. A paused resource gives no sample.
+func (m *Meter) isStalled() bool {
+	var openCount, endedCount int
+	for _, counted := range &m.ticks {
+		openCount, endedCount = openCount+counted.openCount, endedCount+counted.endedCount
 	}
-	return maxRate
+	return float64(openCount) > criticalLatency*float64(endedCount)/loadPeriod.Seconds()
 }

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/dimora/playhead/internal/demand"
 )
 
 const (
@@ -34,6 +37,10 @@ type model struct {
 	sessionDuration time.Duration
 	// movedCount playing viewers arrive from other gateways between 60 and 63 s.
 	movedCount int
+	// At 60 s, the first restartedCount gateways restart. With hasLostZone, the viewers of every third one move to the next.
+	restartedCount int
+	hasLostZone    bool
+	seed           uint64
 
 	// The results. A refusal is a wait of over a second, and a late start one of over 3 s.
 	playingCount, refusedCount, lateCount int
@@ -77,19 +84,54 @@ func (m *model) moveViewers(random *rand.Rand, runAfter func(time.Duration, func
 	}
 }
 
+func (m *model) replaceGateways(meters []Meter, successors map[*Meter]*Meter) {
+	_, estimate := meters[0].GetUsage()
+	for index := range meters {
+		if m.hasLostZone && index%3 == 0 {
+			successors[&meters[index]] = &meters[index+1]
+		} else if index < m.restartedCount {
+			meters[index] = Meter{}
+			meters[index].SetPeers(demand.Usage{}, estimate)
+		}
+	}
+}
+
+// exchangeUsage gives each meter the usage of the others, as a scheduler does.
+func exchangeUsage(meters []Meter) {
+	var total demand.Usage
+	var estimate demand.CapacityEstimate
+	usages := make([]demand.Usage, len(meters))
+	for index := range meters {
+		usages[index], estimate = meters[index].GetUsage()
+		total = total.AddScaled(usages[index], 1)
+	}
+	for index := range meters {
+		meters[index].SetPeers(total.AddScaled(usages[index], -1), estimate)
+	}
+}
+
 // run plays for two minutes. A newcomer asks again after each tick, or after 1 to 3 s if the resource is full.
 func (m *model) run(t *testing.T) *model {
 	synctest.Test(t, func(*testing.T) {
-		random, meters := rand.New(rand.NewPCG(1, 1)), make([]Meter, m.gatewayCount)
+		random, meters := rand.New(rand.NewPCG(1, 1+m.seed)), make([]Meter, m.gatewayCount)
 		events := map[time.Duration][]func(){}
 		var now time.Duration
 		runAfter := func(delay time.Duration, event func()) {
 			at := (now + delay).Truncate(stepDuration) + stepDuration
 			events[at] = append(events[at], event)
 		}
+		// successors has the gateway that serves the viewers of a lost one.
+		successors := map[*Meter]*Meter{}
+		runAfter(time.Minute, func() { m.replaceGateways(meters, successors) })
 		startOperation := func(meter *Meter) {
+			meter = cmp.Or(successors[meter], meter)
 			operation := meter.StartOperation()
-			runAfter(m.serveOperation(now, random), func() { meter.EndOperation(operation, true) })
+			origin := meter.origin
+			runAfter(m.serveOperation(now, random), func() {
+				if meter.origin.Equal(origin) {
+					meter.EndOperation(operation, true)
+				}
+			})
 		}
 		var play, addViewer func(meter *Meter)
 		play = func(meter *Meter) {
@@ -108,7 +150,7 @@ func (m *model) run(t *testing.T) *model {
 			isRefused, isPlaying := false, false
 			runAfter(arrivedAt-now+3*time.Second, func() { m.countLateStart(isPlaying) })
 			arrive = func() {
-				state := meter.AdmitNewcomer(0)
+				state := cmp.Or(successors[meter], meter).AdmitNewcomer(0)
 				if !isRefused && (state == Full || now-arrivedAt > time.Second) {
 					isRefused, m.refusedCount = true, m.refusedCount+1
 				}
@@ -133,6 +175,9 @@ func (m *model) run(t *testing.T) *model {
 		m.moveViewers(random, runAfter, func(number int) { play(&meters[number%len(meters)]) })
 		runAfter(50*time.Second, func() { m.freeAt = max(m.freeAt, now) + m.pauseDuration })
 		for ; now < 2*time.Minute; now += stepDuration {
+			if now%TickInterval == 0 {
+				exchangeUsage(meters)
+			}
 			for _, event := range slices.Clone(events[now]) {
 				event()
 			}
@@ -286,6 +331,98 @@ func TestALossOfCapacityToBelowTheLoadBuildsNoLongQueue(t *testing.T) {
 	require.Less(t, result.longestLatency, 3*time.Second)
 }
 
+// seedCount runs of a model differ in their arrivals and seeks.
+const seedCount = 3
+
+func TestASourceThatBecomesASecondSlowerDefersFewNewcomers(t *testing.T) {
+	result := makeDelayedModel(30*time.Second, func(now time.Duration) time.Duration {
+		return min(max(now-55*time.Second, 0), 1200*time.Millisecond)
+	}).run(t)
+	require.Less(t, result.lateCount, 20)
+}
+
+func TestASurgeAdmitsNoMoreThanASmallCapacity(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		surge := model{
+			viewerCapacity: 38, gatewayCount: 2, viewerCount: 110, arrivalPeriod: 3 * time.Second, latency: 100 * time.Millisecond, seed: seed,
+		}
+		assert.LessOrEqual(t, surge.run(t).playingCount, surge.viewerCapacity)
+	}
+}
+
+func TestRepeatedBriefDelaysDeferNoNewcomerOnAnIdleCluster(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		for _, delay := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+			result := (&model{
+				viewerCapacity: 2000, gatewayCount: 2, viewerCount: 100, arrivalPeriod: 20 * time.Second, latency: 50 * time.Millisecond,
+				sessionDuration: 30 * time.Second, seed: seed,
+				getExtraLatency: func(now time.Duration) time.Duration {
+					if now > 25*time.Second && (now-25*time.Second)%(20*time.Second) < 4*time.Second {
+						return delay
+					}
+					return 0
+				},
+			}).run(t)
+			assert.Zero(t, result.lateCount, "delay %v, seed %d", delay, seed)
+		}
+	}
+}
+
+func TestAVaryingLatencyDefersFewNewcomers(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		swings := rand.New(rand.NewPCG(2, seed)).Perm(121)
+		result := makeDelayedModel(100*time.Second, func(now time.Duration) time.Duration {
+			if now < 55*time.Second {
+				return 0
+			}
+			return 50*time.Millisecond + time.Duration(swings[now/time.Second])*800*time.Millisecond/120
+		}).run(t)
+		assert.Less(t, result.lateCount, 40, "20 viewers arrive each second, and 17 are replaced")
+	}
+}
+
+func TestTheMovedViewersOfALostZoneAreNoSurge(t *testing.T) {
+	result := (&model{
+		viewerCapacity: 4000, gatewayCount: 9, viewerCount: 2800, arrivalPeriod: 40 * time.Second, latency: 100 * time.Millisecond,
+		sessionDuration: 3 * time.Minute, hasLostZone: true,
+		getExtraLatency: func(now time.Duration) time.Duration {
+			if now < time.Minute {
+				return 0
+			} else if now < 63*time.Second {
+				return 600 * time.Millisecond
+			}
+			return 300 * time.Millisecond
+		},
+	}).run(t)
+	require.Less(t, result.lateCount, 5, "16 viewers arrive each second")
+}
+
+func TestRestartedGatewaysKeepTheLimitOfAnOverload(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		for restartedCount := 1; restartedCount <= 2; restartedCount++ {
+			result := (&model{
+				viewerCapacity: 440, gatewayCount: 2, viewerCount: 1000, arrivalPeriod: 27 * time.Second, latency: 50 * time.Millisecond,
+				restartedCount: restartedCount, seed: seed,
+			}).run(t)
+			assert.Less(t, result.longestLatency, 2*time.Second, "%d restarts, seed %d", restartedCount, seed)
+		}
+	}
+}
+
+func TestANewMeterAdmitsNobodyToAResourceThatItsPeersHaveFilled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter Meter
+		estimate := demand.CapacityEstimate{Capacity: 100, HasRecurred: true, BaseLatency: 50 * time.Millisecond, MeanRate: 95}
+		for range 100 {
+			meter.SetPeers(demand.Usage{GatewayCount: 1, Load: 95, StartRate: 95, EndRate: 95, LatencySum: 5}, estimate)
+			require.Equal(t, Full, meter.GetState(0))
+			time.Sleep(TickInterval)
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, Free, meter.GetState(0), "an outdated usage does not count")
+	})
+}
+
 // runOperations starts rate operations per second for period. Each ends after getLatency of the time since the call.
 func runOperations(meter *Meter, rate int, period time.Duration, getLatency func(elapsed time.Duration) time.Duration) {
 	for startTime := time.Now(); time.Since(startTime) < period; time.Sleep(time.Second / time.Duration(rate)) {
@@ -321,24 +458,6 @@ func TestOnlyARepeatedSaturationLeavesALongLimit(t *testing.T) {
 		runOperations(&meter, 95, 10*time.Second, getIdleLatency)
 		require.Equal(t, Full, meter.GetState(0))
 	})
-}
-
-func TestOnlyALinkCountsTheSamplesBeforeThePeakOfItsQueue(t *testing.T) {
-	capacities := map[bool]float64{}
-	for _, isLink := range []bool{true, false} {
-		synctest.Test(t, func(*testing.T) {
-			meter := Meter{IsLink: isLink}
-			runOperations(&meter, 100, 15*time.Second, getIdleLatency)
-			// 75 operations a second end while the queue grows, and 150 while it drains.
-			runOperations(&meter, 100, 6*time.Second, func(elapsed time.Duration) time.Duration {
-				return 50*time.Millisecond + min(elapsed, 6*time.Second-elapsed)/3
-			})
-			runOperations(&meter, 100, time.Second, getIdleLatency)
-			capacities[isLink] = meter.capacity.Mean
-		})
-	}
-	require.InDelta(t, 100, capacities[true], 8)
-	require.Greater(t, capacities[false], 110.0)
 }
 
 func TestAWaitForTheGatewayLimitsTheLoad(t *testing.T) {

@@ -14,63 +14,47 @@ import (
 // limitingRemuxLoad is below 1, because admission keeps the load of the workers just below that.
 const limitingRemuxLoad = 0.8
 
-// The source is throttled, not failed, while over minRecoveryShare of about recoverySpan calls for stalled titles
-// are answered, the latest of them within recoveryLifetime.
-const minRecoveryShare, recoverySpan, recoveryLifetime = 0.03, 64, 5 * time.Second
+// commitSpan is the number of slow calls from which FindLimit tells the store from the source.
+const commitSpan = 64
 
 // Remuxes measures the calls to workers, whose latency includes the source and the store.
 type Remuxes struct {
 	Meter
 	// Ingress precedes the operations of Meter.
 	Ingress Ingress
-	commits Meter
-	stalls  fairshare.Stalls[segment.TitleVersion]
+	// stalls marks the titles that wait for an answer, and refusals those that have had a refusal since their last one.
+	stalls, refusals fairshare.Stalls[segment.TitleVersion]
 
-	recoveryMutex sync.Mutex
-	recoveryShare average.Moving
-	recoveredAt   time.Time
+	commitMutex sync.Mutex
+	// commitExcess is the time by which the commits of slow calls exceed their other steps, in seconds.
+	commitExcess average.Moving
 }
 
 // StartCall is StartOperation for a call for title. The caller passes its result to endCall.
-// A title that has had no answer for several seconds is no load, unless the source is throttled: only then does it
-// help that title to refuse newcomers.
+// A title that has had no answer for several seconds is no load, because no refusal of newcomers helps a failed source.
+// A throttled source differs: it answers some calls that it has refused before.
 func (r *Remuxes) StartCall(title segment.TitleVersion) (endCall func(CallResult)) {
 	startedAt, isStalled := time.Now(), r.stalls.RecordWait(title) > max(demand.MustDeadline, r.stalls.ComputeStallTime())
-	isLoad := !isStalled || r.isThrottled()
 	var operation Operation
-	if isLoad {
+	if !isStalled {
 		operation = r.StartOperation()
 	}
 	return func(result CallResult) {
 		latency := time.Since(startedAt)
-		if result == Answered {
-			r.stalls.RecordAnswer(title, latency)
-		}
-		if isStalled {
-			r.recordStalledCall(result == Answered)
-		}
-		if isLoad && result != Refused {
+		if !isStalled {
 			r.EndOperation(operation, result == Answered)
 		} else if result == Answered {
 			r.addOperation(latency)
 		}
+		if result == Refused {
+			r.refusals.RecordWait(title)
+		} else if result == Answered {
+			if r.stalls.RecordAnswer(title, latency); r.refusals.IsMarked(title) {
+				r.refusals.RecordAnswer(title, latency)
+				r.addRetry()
+			}
+		}
 	}
-}
-
-func (r *Remuxes) recordStalledCall(isAnswered bool) {
-	r.recoveryMutex.Lock()
-	defer r.recoveryMutex.Unlock()
-	var sample float64
-	if isAnswered {
-		sample, r.recoveredAt = 1, time.Now()
-	}
-	r.recoveryShare.AddSample(sample, recoverySpan)
-}
-
-func (r *Remuxes) isThrottled() bool {
-	r.recoveryMutex.Lock()
-	defer r.recoveryMutex.Unlock()
-	return r.recoveryShare.Mean > minRecoveryShare && time.Since(r.recoveredAt) < recoveryLifetime
 }
 
 // CallResult is the outcome of a call to the workers.
@@ -79,7 +63,7 @@ type CallResult uint8
 const (
 	// Answered means that the call has returned its segments.
 	Answered CallResult = iota
-	// Refused means that the source or the store has refused the call. It stays open, like one that waits for them.
+	// Refused means that the source or the store has refused the call.
 	Refused
 	// Abandoned means that the call was cancelled, or has failed for another reason.
 	Abandoned
@@ -88,15 +72,21 @@ const (
 // AddCommit records that a call of the given latency has waited commitTime for the store.
 // Only its excess over the rest of the call counts, because a worker that lacks CPU time is slow in every step.
 func (r *Remuxes) AddCommit(commitTime, latency time.Duration) {
-	r.commits.addOperation(2 * max(commitTime-(latency-commitTime), 0))
+	if latency.Seconds() > minQueueRise {
+		r.commitMutex.Lock()
+		defer r.commitMutex.Unlock()
+		r.commitExcess.AddSample((commitTime - (latency - commitTime)).Seconds(), commitSpan)
+	}
 }
 
 // FindLimit returns the client.Status.AdmissionLimit for which newcomers wait. remuxLoad is that of demand.Backpressure.
 func (r *Remuxes) FindLimit(remuxLoad float64) string {
+	r.commitMutex.Lock()
+	defer r.commitMutex.Unlock()
 	switch {
 	case remuxLoad > limitingRemuxLoad:
 		return client.LimitWorkers
-	case r.commits.wasSaturated():
+	case r.commitExcess.Mean > maxIdleWait:
 		return client.LimitStore
 	default:
 		return client.LimitSource

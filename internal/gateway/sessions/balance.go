@@ -22,15 +22,13 @@ func (t *Table) GetOwnDelay() (delay time.Duration, isAvailable bool) {
 	egressDelay := t.Egress.GetLastingDelay()
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	now := time.Since(t.createdAt)
-	isWaitOwn := now < t.starts.ownLimitEnd || now >= t.starts.remuxWaitEnd
-	return queueTime + max(transferTime, t.starts.getCPUDelayLocked(), egressDelay), now >= t.starts.lastRetryAt || !isWaitOwn
+	return queueTime + max(transferTime, t.starts.getCPUDelayLocked(), egressDelay), time.Since(t.createdAt) >= t.starts.ownRetryAt
 }
 
 // HasSpareCapacity reports whether this gateway would start and keep a newcomer now.
 func (t *Table) HasSpareCapacity() bool {
 	delay, _ := t.GetOwnDelay()
-	return delay < minMoveDelay && !t.HasWaitingSessions() &&
+	return delay < minMoveDelay && !t.HasWaitingSessions() && !t.HasRemuxWaiters() &&
 		t.Remuxes.GetState(0) == capacity.Free && t.Egress.GetState(0) == capacity.Free
 }
 

@@ -12,15 +12,16 @@ import (
 	"github.com/dimora/playhead/internal/gateway/capacity"
 )
 
+func runOperations(meter *capacity.Meter, period, latency time.Duration) {
+	for endTime := time.Now().Add(period); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
+		operation := meter.StartOperation()
+		time.AfterFunc(latency, func() { meter.EndOperation(operation, true) })
+	}
+}
+
 func TestOnlyALastingDelayThatPeersLackMovesViewers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable(demandSet{})
-		runOperations := func(meter *capacity.Meter, period, latency time.Duration) {
-			for endTime := time.Now().Add(period); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
-				operation := meter.StartOperation()
-				time.AfterFunc(latency, func() { meter.EndOperation(operation, true) })
-			}
-		}
 		countMoves := func() (count int) {
 			for range 1000 {
 				if table.ShouldMove(true) {

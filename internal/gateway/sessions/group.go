@@ -48,7 +48,8 @@ type Group struct {
 	// retentions holds the references to sessionlessHolds that outlive their requests.
 	retentions []retention
 	// paused records the removed sessions that had played. A paused stock player cannot be told from one that has left.
-	paused sessionRecords
+	// pausedOriginals has those that had played only an original, and so are newcomers to encodes.
+	paused, pausedOriginals sessionRecords
 	// deletedCount is the number of sessions that have isDeleted.
 	deletedCount int
 }
@@ -94,8 +95,9 @@ func (g *Group) getSession(now time.Duration, id ID) *session {
 		// The name is usually a substring of a request's URL, which must not be retained.
 		current = &session{id: ID{Scope: id.Scope, Name: strings.Clone(id.Name)}}
 		current.Viewer = viewer.New(g.sink, g.allocateDemandIDs(), id.ComputeHash(), id.Client)
-		if current.isResuming = g.paused.removeRecord(id.ComputeHash()); current.isResuming {
-			current.RestorePlayback()
+		isOriginalOnly := g.pausedOriginals.removeRecord(id.ComputeHash())
+		if current.isResuming = isOriginalOnly || g.paused.removeRecord(id.ComputeHash()); current.isResuming {
+			current.RestorePlayback(isOriginalOnly)
 		}
 		g.sessionsByID[current.id], g.sessions = current, append(g.sessions, current)
 	}
@@ -120,6 +122,7 @@ func (g *Group) countSessions() int { return len(g.sessions) - g.deletedCount }
 func (g *Group) UpdateSessions(now time.Duration) (playingCount int) {
 	g.expireRetentions(now)
 	g.paused.expireRecords(now, pauseRetention, maxSessionsPerStripe)
+	g.pausedOriginals.expireRecords(now, pauseRetention, maxSessionsPerStripe)
 	g.sessions = slices.DeleteFunc(g.sessions, func(current *session) bool {
 		if !current.isDormant {
 			if current.IsPlaying(now) {
@@ -151,7 +154,9 @@ func (g *Group) endUnlessHolding(now time.Duration, ended *session) bool {
 		return false
 	}
 	// A released grant means that the session was deleted or suspended.
-	if ended.HasPlayed() && (ended.grant == nil || ended.grant.isValid()) {
+	if isPaused := ended.grant == nil || ended.grant.isValid(); isPaused && ended.PlaysOnlyOriginal() {
+		g.pausedOriginals.addRecord(ended.id.ComputeHash())
+	} else if isPaused && ended.HasPlayed() {
 		g.paused.addRecord(ended.id.ComputeHash())
 	}
 	ended.WithdrawDemand(now)

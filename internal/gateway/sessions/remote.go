@@ -5,34 +5,30 @@ import (
 	"time"
 
 	"github.com/dimora/playhead/internal/demand"
-	"github.com/dimora/playhead/internal/gateway/capacity"
 )
 
 const (
-	// announcementInterval is the time after which a restarted gateway knows all sessions of the others.
+	// announcementInterval is the period in which a session is announced again.
 	announcementInterval = 15 * time.Second
 	// remoteRetention covers lost announcements, and a stock player that plays its buffer before it moves.
-	remoteRetention = 2 * time.Minute
-	maxRemoteCount  = 500_000
+	remoteRetention  = 2 * time.Minute
+	maxRemoteCount   = 500_000
+	maxMoveLinkDelay = 500 * time.Millisecond
 )
 
-// remoteSessions records the sessions that have played on other gateways. A client's own statement would be no evidence.
+// remoteSessions records the sessions that other gateways have admitted. A client's own statement would be no evidence.
 type remoteSessions struct {
 	mutex   sync.Mutex
 	records sessionRecords
 }
 
-func (t *Table) announceSessions(now time.Duration, g *Group) {
-	if t.AnnounceSession == nil {
-		return
-	}
-	for _, current := range g.sessions {
-		if now >= current.nextAnnouncementAt && current.HasPlayed() && !current.isDeleted {
-			current.nextAnnouncementAt = now + announcementInterval
-			t.AnnounceSession(current.id.ComputeHash())
-			if current.id.Scope != "" {
-				t.AnnounceSession(ID{Name: current.id.Name}.ComputeHash()) // ScheduleRetry knows only the name.
-			}
+// announceSession does nothing unless current is admitted and its announcement is due.
+func (t *Table) announceSession(now time.Duration, current *session) {
+	if t.AnnounceSession != nil && now >= current.nextAnnouncementAt && current.mayRemux() && !current.isDeleted {
+		current.nextAnnouncementAt = now + announcementInterval
+		t.AnnounceSession(current.id.ComputeHash())
+		if current.id.Scope != "" {
+			t.AnnounceSession(ID{Name: current.id.Name}.ComputeHash()) // ScheduleRetry knows only the name.
 		}
 	}
 }
@@ -55,7 +51,8 @@ func (t *Table) hasPlayedElsewhere(id ID) bool {
 	return t.remote.records.hasRecord(id.ComputeHash())
 }
 
-// mayMoveHere reports whether session id starts whatever the CPU delay. A full link is different: it causes no suspension.
+// mayMoveHere reports whether session id starts whatever the gateway's limits. It may use the margin that newcomers leave
+// on the link, but a link with a standing queue would stall it and the others.
 func (t *Table) mayMoveHere(id ID) bool {
-	return t.hasPlayedElsewhere(id) && t.Egress.GetState(0) != capacity.Full
+	return t.hasPlayedElsewhere(id) && t.Egress.GetLastingDelay() < maxMoveLinkDelay
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dimora/playhead/internal/segment"
 )
 
-func TestOnlySessionsThatHavePlayedAreKnownToOtherGateways(t *testing.T) {
+func TestOnlyAdmittedSessionsAreKnownToOtherGateways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -21,7 +21,11 @@ func TestOnlySessionsThatHavePlayedAreKnownToOtherGateways(t *testing.T) {
 		sender.AnnounceSession = func(hash demand.ID) { receiver.AddRemoteSessions([]uint64{uint64(hash)}) }
 		go sender.Run(ctx)
 		playing, newcomer := ID{Name: "playing", IsPlayer: true}, ID{Name: "newcomer", IsPlayer: true}
-		require.Zero(t, sender.AdmitToOriginal(newcomer, 0, time.Time{}))
+		admitted := ID{Name: "admitted"}
+		require.Zero(t, sender.AdmitToOriginal(admitted, 0, time.Time{}))
+		require.True(t, receiver.hasPlayedElsewhere(admitted), "its gateway can be cut off at once")
+		fillRemuxWindow(sender)
+		require.Positive(t, sender.AdmitToOriginal(newcomer, 0, time.Time{}))
 		sender.UseViewer(playing, func(_ time.Duration, v *viewer.Viewer) {
 			v.ObserveDelivery(segment.Key{Track: segment.TrackOriginal})
 		})
@@ -33,6 +37,26 @@ func TestOnlySessionsThatHavePlayedAreKnownToOtherGateways(t *testing.T) {
 		receiver.remote.mutex.Unlock()
 		time.Sleep(announcementInterval)
 		require.True(t, receiver.hasPlayedElsewhere(playing), "the announcement is repeated")
+	})
+}
+
+func fillRemuxWindow(table *Table) {
+	for range 100 {
+		table.Remuxes.StartOperation()
+	}
+}
+
+func TestAMovedSessionMayUseTheMarginOfTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, moved := NewTable(demandSet{}), ID{Name: "moved"}
+		table.AddRemoteSessions([]uint64{uint64(moved.ComputeHash())})
+		runOperations(&table.Egress, 3*time.Second, 50*time.Millisecond)
+		runOperations(&table.Egress, 4*time.Second, time.Second)
+		require.Positive(t, table.ScheduleRetry(moved.Name), "the link has a standing queue")
+		time.Sleep(time.Second)
+		runOperations(&table.Egress, 4*time.Second, 200*time.Millisecond)
+		require.Positive(t, table.ScheduleRetry("newcomer"))
+		require.Zero(t, table.ScheduleRetry(moved.Name))
 	})
 }
 

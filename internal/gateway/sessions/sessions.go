@@ -40,7 +40,7 @@ type Table struct {
 	PeersHaveCapacity atomic.Bool
 	// The owner sets PeerDelay to the median GetOwnDelay of the other gateways, in nanoseconds. It is infinite by default.
 	PeerDelay atomic.Int64
-	// AnnounceSession, if set before Run, passes the hash of a session that has played to AddRemoteSessions of other gateways.
+	// AnnounceSession, if set before Run, passes the hash of an admitted session to AddRemoteSessions of other gateways.
 	AnnounceSession func(hash demand.ID)
 
 	sink      viewer.Sink
@@ -70,6 +70,7 @@ type stripe struct {
 func NewTable(sink viewer.Sink) *Table {
 	table := &Table{sink: sink, createdAt: time.Now(), seed: maphash.MakeSeed()}
 	table.starts.credit, table.starts.grantCounts = math.Inf(1), map[uint64]int{}
+	table.starts.ownLimit = limitCPU
 	table.starts.egress, table.Egress.IsLink = &table.Egress, true
 	table.turns.freeCount = turnsPerCore * runtime.GOMAXPROCS(0)
 	table.PeerDelay.Store(math.MaxInt64)
@@ -97,7 +98,9 @@ func (t *Table) Run(ctx context.Context) {
 		}
 		t.useGroup(uint64(offset), func(now time.Duration, g *Group) {
 			t.playingUpdateCount.Add(int64(g.UpdateSessions(now)))
-			t.announceSessions(now, g)
+			for _, current := range g.sessions {
+				t.announceSession(now, current)
+			}
 		})
 	}
 }

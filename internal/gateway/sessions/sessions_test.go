@@ -121,3 +121,11 @@ func TestAPausedPlayerResumesAsOneThatHasPlayed(t *testing.T) {
 		require.False(t, hasPlayed("expired"))
 	})
 }
+
+func TestAPausedViewerOfAnOriginalStaysANewcomerToEncodes(t *testing.T) {
+	group, id := NewGroup(demandSet{}, func() demand.ID { return 1 }), ID{Name: "viewer", IsPlayer: true}
+	group.GetViewer(0, id).ObserveDelivery(segment.Key{Track: segment.TrackOriginal})
+	group.UpdateSessions(2 * idleTimeout)
+	require.Zero(t, group.countSessions())
+	require.True(t, group.GetViewer(2*idleTimeout, id).PlaysOnlyOriginal())
+}

@@ -22,7 +22,7 @@ const (
 	retryPeriod                  = 12 * time.Second
 	minRetryDelay, maxRetryDelay = time.Second, 30 * time.Second
 	// Above pacingDelay a start is postponed. If that lasts for maxPacingTime, starts are limited as if sessions waited.
-	pacingDelay, maxPacingTime = 50 * time.Millisecond, 400 * time.Millisecond
+	pacingDelay, maxPacingTime = 50 * time.Millisecond, 300 * time.Millisecond
 	// minScaledCount replaces a lower number of started sessions in those rates, so that a short queue has no long effect.
 	minScaledCount = 1000
 	// While many sessions wait, the started ones grow by a share in this range each second: the less delay, the faster.
@@ -72,15 +72,14 @@ type startLimiter struct {
 	// refillCount is the number of grants below which a session starts without credit.
 	refillCount float64
 	peakDelay   time.Duration
-	// lastRetryAt is the latest time for which a retry is scheduled.
-	lastRetryAt time.Duration
+	// lastRetryAt is the latest time for which a retry is scheduled. ownRetryAt covers only the gateway's own limits.
+	lastRetryAt, ownRetryAt time.Duration
 	// remuxWaitEnd is the latest retry deadline of a session that waits for remuxes.
 	remuxWaitEnd time.Duration
-	// remuxLoad is the demand.Backpressure.RemuxLoad of the latest such refusal.
-	remuxLoad float64
-	// ownLimitEnd is ownLimitRetention after the latest mean wait above pacingDelay for ownLimit: limitCPU or limitIngress.
-	ownLimitEnd time.Duration
-	ownLimit    string
+	// remuxLimit is the result of FindRemuxLimit until then.
+	remuxLimit string
+	// ownLimit is limitCPU or limitIngress, whichever has last delayed requests by over pacingDelay.
+	ownLimit string
 	// egress is Table.Egress.
 	egress *capacity.Meter
 	// cpuDelay is in seconds. It was initialDelay at excessStart, and has exceeded suspensionDelay since.
@@ -133,8 +132,8 @@ func (l *startLimiter) requestGrant(now time.Duration, nameHash uint64, canPostp
 	defer l.mutex.Unlock()
 	isLinkQueued := l.egress.GetState(0) == capacity.Queued
 	if !l.hasCapacityLocked(nameHash) || isLinkQueued && !canPostpone {
-		return nil, l.scheduleRetryLocked(now, nameHash, l.findStartLimit())
-	} else if canPostpone && (l.pacingTime > 0 && now > l.lastRetryAt || isLinkQueued) {
+		return nil, l.scheduleOwnRetryLocked(now, nameHash, l.findStartLimit())
+	} else if canPostpone && (l.pacingTime > 0 && now > l.ownRetryAt || isLinkQueued) {
 		return nil, 0
 	}
 	l.egress.ExpectNewcomer()
@@ -167,6 +166,13 @@ func (l *startLimiter) findStartLimit() string {
 		return limitEgress
 	}
 	return limitCPU
+}
+
+// scheduleOwnRetryLocked is scheduleRetryLocked for a limit of this gateway. Only those slow its starts and filter its connections.
+func (l *startLimiter) scheduleOwnRetryLocked(now time.Duration, nameHash uint64, limit string) (retryDelay time.Duration) {
+	retryDelay = l.scheduleRetryLocked(now, nameHash, limit)
+	l.ownRetryAt = l.lastRetryAt
+	return retryDelay
 }
 
 func (l *startLimiter) scheduleRetryLocked(now time.Duration, nameHash uint64, limit string) (retryDelay time.Duration) {
@@ -214,15 +220,15 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	now := time.Since(t.createdAt)
-	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.lastRetryAt > now)
+	turnDelay := t.turns.addSampleLocked(now, cpuDelay, t.starts.ownRetryAt > now)
 	cpuDelay = max(cpuDelay, turnDelay/turnDelayTolerance)
 	t.starts.cpuDelay.AddExponentialSample(cpuDelay.Seconds(), delaySampleSpan)
 	ingressDelay, _ := t.Remuxes.Ingress.GetDelays()
 	t.Remuxes.SetOwnDelay(t.starts.getCPUDelayLocked() + ingressDelay)
 	if t.starts.getCPUDelayLocked() > pacingDelay {
-		t.starts.ownLimitEnd, t.starts.ownLimit = now+ownLimitRetention, limitCPU
+		t.starts.ownLimit = limitCPU
 	} else if ingressDelay > pacingDelay {
-		t.starts.ownLimitEnd, t.starts.ownLimit = now+ownLimitRetention, limitIngress
+		t.starts.ownLimit = limitIngress
 	}
 	maps.DeleteFunc(t.starts.suspensionExpiries, func(_ uint64, expiry time.Duration) bool { return now >= expiry })
 	t.starts.suspendExcessLocked(now, cpuDelay)
@@ -233,7 +239,7 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.ramp.AddSample(max(cpuDelay, turnDelay, readDelay))
 	t.starts.peakDelay = min(max(time.Duration(peakDecay*float64(t.starts.peakDelay)), cpuDelay, turnDelay), 2*maxPeakDelay)
 	rate := t.starts.ramp.ComputeRate(t.starts.grants.Len())
-	if t.starts.pacingTime >= maxPacingTime || t.starts.lastRetryAt > now+2*minRetryDelay {
+	if t.starts.pacingTime >= maxPacingTime || t.starts.ownRetryAt > now+2*minRetryDelay {
 		growthRate := max(maxGrowthRate*(1-t.starts.cpuDelay.Mean/ramp.MaxDelay.Seconds()), minGrowthRate)
 		if len(t.starts.suspensionExpiries) == 0 {
 			growthRate = min(growthRate, max(maxGrowthRate*(1-float64(t.starts.peakDelay)/float64(maxPeakDelay)), minNewcomerRate))
@@ -255,7 +261,8 @@ func (t *Table) GetStartRate() float64 {
 // If not, the client should try again after retryDelay. A refusal creates no session. The call can take maxPacingTime.
 func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 	nameHash := maphash.String(t.seed, id.Name)
-	for pacedTime := time.Duration(0); ; pacedTime += ramp.UpdateInterval {
+	for pacingEnd := time.Now().Add(maxPacingTime); ; {
+		remainingTime := time.Until(pacingEnd)
 		t.useGroup(nameHash, func(now time.Duration, g *Group) {
 			current := g.findSession(id)
 			if current != nil && current.isResuming {
@@ -270,7 +277,7 @@ func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 				return
 			}
 			var grant *startGrant
-			if grant, retryDelay = t.starts.requestGrant(now, nameHash, pacedTime < maxPacingTime); grant != nil {
+			if grant, retryDelay = t.starts.requestGrant(now, nameHash, remainingTime > 0); grant != nil {
 				current = g.getSession(now, id)
 				current.grant, isStarted = grant, true
 				g.setDeleted(current, false)
@@ -279,15 +286,15 @@ func (t *Table) StartSession(id ID) (retryDelay time.Duration, isStarted bool) {
 		if isStarted || retryDelay > 0 {
 			return retryDelay, isStarted
 		}
-		time.Sleep(ramp.UpdateInterval)
+		time.Sleep(min(ramp.UpdateInterval, remainingTime))
 	}
 }
 
-// HasWaitingSessions reports whether a retry is scheduled.
+// HasWaitingSessions reports whether a retry is scheduled because of one of the gateway's own limits.
 func (t *Table) HasWaitingSessions() bool {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
-	return t.starts.lastRetryAt > time.Since(t.createdAt)
+	return t.starts.ownRetryAt > time.Since(t.createdAt)
 }
 
 // HasStartedSession reports whether the gateway serves a session called name in any scope.
@@ -308,7 +315,7 @@ func (t *Table) ScheduleRetry(name string) time.Duration {
 	if t.starts.grantCounts[nameHash] > 0 || t.starts.hasCapacityLocked(nameHash) {
 		return 0
 	}
-	return t.starts.scheduleRetryLocked(time.Since(t.createdAt), nameHash, t.starts.findStartLimit())
+	return t.starts.scheduleOwnRetryLocked(time.Since(t.createdAt), nameHash, t.starts.findStartLimit())
 }
 
 // CountDeferredStarts returns the number of retries that were scheduled because of limit, an element of StartLimits.
@@ -336,6 +343,7 @@ func (t *Table) EstimateWaitingCount() int64 {
 func (t *Table) EndSession(id ID) {
 	t.useGroup(maphash.String(t.seed, id.Name), func(now time.Duration, g *Group) {
 		g.paused.removeRecord(id.ComputeHash())
+		g.pausedOriginals.removeRecord(id.ComputeHash())
 		if current := g.findSession(id); current != nil {
 			current.WithdrawDemand(now)
 			current.grant.release()

@@ -93,3 +93,30 @@ func TestRefusedSessionsCountAsWaitingUntilTheirRetryIsOverdue(t *testing.T) {
 		require.Zero(t, table.EstimateWaitingCount())
 	})
 }
+
+func TestAWaitForRemuxesSlowsNoOtherStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(demandSet{})
+		fillRemuxWindow(table)
+		for number := range 1000 {
+			require.Positive(t, table.AdmitToOriginal(ID{Name: "original" + strconv.Itoa(number)}, 0, time.Time{}))
+		}
+		addSamples(table, time.Second, 0, 0)
+		require.False(t, table.HasWaitingSessions(), "no connection needs a filter")
+		require.False(t, table.HasSpareCapacity())
+		require.Empty(t, startSessions(table, 2000))
+	})
+}
+
+func TestAllStepsOfAnAdmissionShareOnePacingTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, id := NewTable(demandSet{}), ID{Name: "newcomer"}
+		addSamples(table, ramp.UpdateInterval, 2*pacingDelay, 0)
+		fillRemuxWindow(table)
+		startTime := time.Now()
+		_, isStarted := table.StartSession(id)
+		require.True(t, isStarted)
+		require.Positive(t, table.AdmitToOriginal(id, 0, startTime))
+		require.LessOrEqual(t, time.Since(startTime), 300*time.Millisecond)
+	})
+}

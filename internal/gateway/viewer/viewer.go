@@ -132,8 +132,14 @@ func (v *Viewer) ObserveDelivery(key segment.Key) {
 	}
 }
 
-// RestorePlayback records that the session had played before this Viewer was created.
-func (v *Viewer) RestorePlayback() { v.advanceStage(demand.Playing) }
+// RestorePlayback records that the session had played before this Viewer was created. isOriginalOnly is PlaysOnlyOriginal.
+func (v *Viewer) RestorePlayback(isOriginalOnly bool) {
+	if v.hasPlayedOriginal = isOriginalOnly; isOriginalOnly {
+		v.advanceStage(demand.Newcomer)
+	} else {
+		v.advanceStage(demand.Playing)
+	}
+}
 
 // HasPlayed reports whether the session is a player that has received video from this gateway.
 func (v *Viewer) HasPlayed() bool { return v.session.Stage == demand.Playing || v.hasPlayedOriginal }

@@ -37,7 +37,13 @@ type Config struct {
 	// OnGateways, if set, receives GatewayName and the names of all gateways, with duplicates, from each ExchangeReports.
 	OnGateways func(ownName string, names []string)
 	// OnPlayingSessions, if set, receives the arguments of AnnounceSession on other gateways. It is called without any lock held.
+	// After a connection to a scheduler, it first receives those of the last minutes, also of an earlier process.
 	OnPlayingSessions func(sessionIDs []uint64)
+	// ReportRemuxes, if set, returns this gateway's part of OnPeerRemuxes on the others. It must not block or call the Router.
+	ReportRemuxes func() (demand.Usage, demand.CapacityEstimate)
+	// OnPeerRemuxes, if set, receives the total usage of the other gateways with each heartbeat, and the estimate of any gateway.
+	// It must not block or call the Router.
+	OnPeerRemuxes func(demand.Usage, demand.CapacityEstimate)
 	// GetAdmissionRate, if set, returns the sessions per second that all schedulers together may admit
 	// through this gateway, or +Inf. It must not block or call the Router.
 	GetAdmissionRate func() float64
@@ -59,6 +65,8 @@ type Router struct {
 	// waitStarts has an entry for each session whose state is demand.Waiting.
 	waitStarts map[demand.ID]time.Time
 	deferred   deferredSessions
+	// announcedIDs holds the arguments of AnnounceSession in the last sweep intervals, the latest first.
+	announcedIDs [3][]uint64
 }
 
 type routedDemand struct {
@@ -108,6 +116,7 @@ func (r *Router) Run(ctx context.Context) {
 	for wait.Sleep(ctx, SessionSweepInterval) == nil {
 		r.mutex.Lock()
 		r.sessions.RemoveUnused()
+		r.announcedIDs = [...][]uint64{nil, r.announcedIDs[0], r.announcedIDs[1]}
 		r.mutex.Unlock()
 	}
 	group.Wait()
@@ -155,12 +164,18 @@ func (r *Router) WithdrawDemand(id demand.ID) {
 	}
 }
 
-// AnnounceSession tells the other gateways that session sessionID plays. It does nothing while no scheduler is reachable.
+// AnnounceSession tells the other gateways that session sessionID plays. One scheduler relays that, and all retain it.
 func (r *Router) AnnounceSession(sessionID demand.ID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if owner := r.findOwnerLocked(uint64(sessionID)); owner != nil {
-		owner.playingSessionIDs = append(owner.playingSessionIDs, uint64(sessionID))
+	r.announcedIDs[0] = append(r.announcedIDs[0], uint64(sessionID))
+	owner := r.findOwnerLocked(uint64(sessionID))
+	for _, scheduler := range r.schedulers {
+		if scheduler == owner {
+			scheduler.playingSessionIDs = append(scheduler.playingSessionIDs, uint64(sessionID))
+		} else if scheduler.availability != unreachable {
+			scheduler.retainedSessionIDs = append(scheduler.retainedSessionIDs, uint64(sessionID))
+		}
 	}
 }
 
@@ -243,6 +258,9 @@ func (r *Router) assignOwnerLocked(id demand.ID, routed *routedDemand) {
 func (r *Router) setAvailabilityLocked(changed *scheduler, state availability) {
 	if changed.availability == state {
 		return
+	}
+	if changed.availability == unreachable { // It may have restarted.
+		changed.retainedSessionIDs = slices.Concat(r.announcedIDs[:]...)
 	}
 	changed.availability = state
 	r.config.Logger.Info("scheduler state changed",

@@ -35,6 +35,8 @@ type scriptedScheduler struct {
 	backlog       time.Duration
 	admissionRate float64
 	sessionStates map[uint64]uint32
+	// relayedIDs and retainedIDs hold the announced sessions.
+	relayedIDs, retainedIDs []uint64
 }
 
 func (s *scriptedScheduler) StreamDemand(stream schedulerpb.DemandService_StreamDemandServer) error {
@@ -52,6 +54,8 @@ func (s *scriptedScheduler) StreamDemand(stream schedulerpb.DemandService_Stream
 			delete(ages, id)
 		}
 		s.ages = ages
+		s.relayedIDs = append(s.relayedIDs, batch.GetPlayingSessionIds()...)
+		s.retainedIDs = append(s.retainedIDs, batch.GetRetainedSessionIds()...)
 		if batch.GetState() != nil {
 			s.admissionRate = batch.GetState().GetAdmissionRate()
 		}
@@ -180,4 +184,22 @@ func TestUnchangedDemandOfAWaitingSessionIsNotSentAgain(t *testing.T) {
 	router.WithdrawDemand(1)
 	router.WithdrawDemand(2)
 	require.False(t, isWaiting())
+}
+
+func TestEverySchedulerLearnsAnAnnouncedSessionAndOneRelaysIt(t *testing.T) {
+	first, late := &scriptedScheduler{state: &schedulerpb.SchedulerState{Name: "first"}}, &scriptedScheduler{}
+	router := startRouter(t, first, late)
+	require.Eventually(t, router.HasReachableScheduler, waitTimeout, pollInterval)
+	router.AnnounceSession(7)
+	late.setState(&schedulerpb.SchedulerState{Name: "late"})
+	for _, scheduler := range []*scriptedScheduler{first, late} {
+		require.Eventually(t, func() bool {
+			scheduler.mutex.Lock()
+			defer scheduler.mutex.Unlock()
+			return len(scheduler.relayedIDs)+len(scheduler.retainedIDs) > 0
+		}, waitTimeout, pollInterval)
+	}
+	late.mutex.Lock()
+	defer late.mutex.Unlock()
+	require.Empty(t, late.relayedIDs)
 }

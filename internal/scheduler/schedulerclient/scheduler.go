@@ -31,6 +31,7 @@ const (
 	queuesPerRoundTrip = 4
 	reconnectDelay     = 50 * time.Millisecond
 	maxBatchChanges    = 256
+	maxBatchSessions   = 20_000
 )
 
 // availability ranks schedulers for routing. A refusing scheduler still owns titles when no
@@ -80,8 +81,8 @@ type scheduler struct {
 	// changeQueue lists the members of changedIDs, oldest first.
 	changeQueue []demand.ID
 	changedIDs  map[demand.ID]bool
-	// playingSessionIDs is schedulerpb.DemandBatch.PlayingSessionIds of the next heartbeat.
-	playingSessionIDs []uint64
+	// playingSessionIDs and retainedSessionIDs are those of the next heartbeat's schedulerpb.DemandBatch.
+	playingSessionIDs, retainedSessionIDs []uint64
 }
 
 // markChangedLocked queues the state of demand id for sending. A nil scheduler ignores it.
@@ -192,6 +193,8 @@ func (s *scheduler) takeBatch() *schedulerpb.DemandBatch {
 	if s.isStateDue.Swap(false) {
 		batch.State = s.buildStateLocked()
 		batch.PlayingSessionIds, s.playingSessionIDs = s.playingSessionIDs, nil
+		count := min(len(s.retainedSessionIDs), maxBatchSessions)
+		batch.RetainedSessionIds, s.retainedSessionIDs = s.retainedSessionIDs[:count], s.retainedSessionIDs[count:]
 	}
 	now, count := time.Now(), min(len(s.changeQueue), maxBatchChanges)
 	for _, id := range s.changeQueue[:count] {
@@ -223,6 +226,9 @@ func (s *scheduler) buildStateLocked() *schedulerpb.GatewayState {
 	if getRate := s.router.config.GetAdmissionRate; getRate != nil {
 		rate = min(rate, getRate())
 	}
+	if report := s.router.config.ReportRemuxes; report != nil {
+		state.Remuxes = schedulerpb.EncodeRemuxReport(report())
+	}
 	state.AdmissionRate = new(rate / float64(len(state.Balances)+1))
 	return state
 }
@@ -233,11 +239,12 @@ func (s *scheduler) receiveReplies(stream demandStream) error {
 		if err != nil {
 			return err
 		}
-		if reply.GetState() != nil {
-			s.applyState(reply.GetState())
-		}
+		// A gateway is ready once it has a state, and must know the sessions by then.
 		if sessionIDs := reply.GetState().GetPlayingSessionIds(); len(sessionIDs) > 0 && s.router.config.OnPlayingSessions != nil {
 			s.router.config.OnPlayingSessions(sessionIDs)
+		}
+		if reply.GetState() != nil {
+			s.applyState(reply.GetState())
 		}
 		s.router.applySessionStates(reply.GetSessionStates())
 		for _, failure := range reply.GetFailures() {
@@ -274,6 +281,9 @@ func (s *scheduler) applyState(state *schedulerpb.SchedulerState) {
 		s.router.setAvailabilityLocked(s, refusing)
 	} else {
 		s.router.setAvailabilityLocked(s, accepting)
+	}
+	if report := state.GetPeerRemuxes(); report != nil && s.router.config.OnPeerRemuxes != nil && s.router.findOwnerLocked(0) == s {
+		s.router.config.OnPeerRemuxes(report.Decode())
 	}
 	for address, hasJoined := range state.GetWorkerChanges() {
 		if s.workerAddresses[address] = true; !hasJoined {
