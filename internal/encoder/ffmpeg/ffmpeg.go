@@ -173,10 +173,13 @@ func (e *Encoder) encodeJob(
 	if video := title.Data.Description.Video; video != nil && !video.HasAllSizes {
 		transcodeJob.LadderVideo = video
 	}
-	// Within a run, x264 finishes a segment only after it has received many frames of the next one.
+	// Within a run, x264 finishes a segment only after it has received many frames of the next one. That costs less than a pre-roll.
 	if job.IsBlocking && job.Threads > 1 && job.Track.Kind() == segment.KindVideo {
-		transcodeJob.Segments.End = job.Segments.Start + 1
-		err = title.encodeRun(ctx, transcodeJob)
+		if costs, next := job.Manifest.SourceCosts, job.Segments.Start+1; next == job.Segments.End ||
+			next < costs.Len() && costs.Get(next).Preroll <= segment.KeyframeMargin {
+			transcodeJob.Segments.End = next
+			err = title.encodeRun(ctx, transcodeJob)
+		}
 		transcodeJob.Segments.End, transcodeJob.IsBlocking = job.Segments.End, false
 	}
 	if err == nil && !transcodeJob.Segments.IsEmpty() {

@@ -1,7 +1,9 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -138,5 +140,22 @@ func TestSourceCostsFollowKeyframesAndSizes(t *testing.T) {
 			require.InDelta(t, int(index/3)*len(data)/3, costs.Get(index).Bytes, float64(len(data))/20, "%s, segment %d", extension, index)
 		}
 		require.Equal(t, "[0s 2s 1s 0s 2s 1s]", fmt.Sprint(prerolls), extension)
+	}
+}
+
+func TestBlockingRunRestartsOnlyAtAKeyframe(t *testing.T) {
+	t.Parallel()
+	title := probeTitle(t, generateFile(t, "mp4", "-f lavfi -i testsrc2=s=160x90:r=25:d=12 %s -g 200 -sc_threshold 0", h264Options))
+	for start, expectedRunCount := range map[uint32]int{1: 1, 3: 2} {
+		var log bytes.Buffer
+		title.encoder.logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		job, segmentCount := title.newJob(segment.Track360p, start, start+3), 0
+		job.IsBlocking, job.Threads = true, 2
+		require.NoError(t, title.encoder.Encode(t.Context(), job, func(uint32, []byte) error {
+			segmentCount++
+			return nil
+		}))
+		require.Equal(t, 3, segmentCount)
+		require.Equal(t, expectedRunCount, strings.Count(log.String(), "encoding a run"), "from segment %d", start)
 	}
 }

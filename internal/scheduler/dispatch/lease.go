@@ -51,6 +51,8 @@ type lease struct {
 	titleFactor float64
 	// partOffset is the number of parts that the holder has encoded before Part.
 	partOffset int
+	// threadCount is the result of countRunThreads.
+	threadCount int
 }
 
 func (l *lease) isEncoding() bool { return l.nextIndex < l.Segments.End }
@@ -62,8 +64,8 @@ func (t *leaseTable) estimateRemainingCost(held *lease, index uint32) time.Durat
 	for next := held.nextIndex + 1; next <= index; next++ {
 		work += computeWork(held.owner, held.Track, step{index: next, isContinuation: true})
 	}
-	return max(held.holder.applyThreads(&held.Claim, t.costs.estimateStepCost(held, held.holder))-elapsed, elapsed/8) +
-		held.holder.applyThreads(&held.Claim, t.costs.scaleWork(work, held.track, held.holder))
+	return max(applyThreads(held.threadCount, t.costs.estimateStepCost(held, held.holder))-elapsed, elapsed/8) +
+		applyThreads(held.threadCount, t.costs.scaleWork(work, held.track, held.holder))
 }
 
 func deleteLease(leases []*lease, deleted *lease) []*lease {
@@ -92,7 +94,7 @@ func (t *leaseTable) uncoverSegments(held *lease, start uint32) {
 
 func (t *leaseTable) addLease(holder *worker, claimed *track, owner *viewer, granted claim.Claim) *lease {
 	added := &lease{
-		Claim: granted, holder: holder, track: claimed,
+		Claim: granted, holder: holder, track: claimed, threadCount: t.pool.countRunThreads(holder, owner, &granted),
 		nextIndex: granted.Segments.Start, progressedAt: t.now, dueAt: t.now + granted.Slack + granted.Cost,
 		work: computeWork(owner, claimed.id, step{index: granted.Segments.Start, part: granted.Part}),
 	}

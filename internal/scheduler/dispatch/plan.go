@@ -41,11 +41,13 @@ func (p *claimPlanner) planClaim(holder *worker, first *cursor, slack time.Durat
 		planned.Part = p.choosePart(first, holder)
 	}
 	planned.Cost = p.costs.estimateCost(first.viewer, first.track, step{index: first.index, part: planned.Part}, holder)
-	planned.Cost = holder.applyThreads(&planned, planned.Cost)
+	planned.Segments.Start = first.index
+	threadCount := p.pool.countRunThreads(holder, first.viewer, &planned)
+	planned.Cost = applyThreads(threadCount, planned.Cost)
 	if planned.Part.IsWhole() && first.track.isUntried(first.index) {
-		planned.Continuations = p.planContinuations(first, holder, &planned)
+		planned.Continuations = p.planContinuations(first, holder, &planned, threadCount)
 	}
-	planned.Segments = segment.Range{Start: first.index, End: first.index + 1 + uint32(len(planned.Continuations))}
+	planned.Segments.End = first.index + 1 + uint32(len(planned.Continuations))
 	addCopiedAudio(&planned, first.viewer)
 	return planned
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dimora/playhead/internal/claim"
@@ -17,12 +18,26 @@ import (
 // computeSpeedup gives four threads the measured 2.8-fold speed.
 func computeSpeedup(threadCount int) float64 { return math.Pow(float64(max(threadCount, 1)), 0.75) }
 
-// applyThreads returns the time in which w does the single-threaded cost of granted.
-func (w *worker) applyThreads(granted *claim.Claim, cost time.Duration) time.Duration {
-	if !granted.IsExclusive {
-		return cost
+// applyThreads returns the time in which threadCount threads do a single-threaded cost.
+func applyThreads(threadCount int, cost time.Duration) time.Duration {
+	return time.Duration(float64(cost) / computeSpeedup(threadCount))
+}
+
+// countRunThreads returns the threads by which the estimates of granted, a claim for owner, are divided. owner may be nil.
+// A blocking encode has the free cores of holder. Unless another worker has some too, a new claim
+// for its next segment would repeat the pre-roll on the same cores, so the threads are counted, and the run continues.
+func (p *workerPool) countRunThreads(holder *worker, owner *viewer, granted *claim.Claim) int {
+	if granted.IsExclusive {
+		return holder.CoreCount
+	} else if holder.CoreCount < 2 || !granted.IsBlocking || granted.Track.Kind() != segment.KindVideo || !granted.Part.IsWhole() {
+		return 1
 	}
-	return time.Duration(float64(cost) / computeSpeedup(w.CoreCount))
+	hasFreeCores := func(other *worker) bool { return other != holder && other.countThreads() > 1 }
+	if preroll, isKnown := owner.findPreroll(granted.Segments.Start + 1); isKnown && preroll <= segment.KeyframeMargin ||
+		slices.ContainsFunc(p.multiCoreWorkers, hasFreeCores) {
+		return 1
+	}
+	return holder.countThreads()
 }
 
 // countThreads returns the number of cores that a must encode would get.

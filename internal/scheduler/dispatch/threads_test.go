@@ -159,3 +159,22 @@ func TestEachMustSegmentOfAudioAtAHighBitRateHasItsOwnWorker(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 1, 1}, slices.Collect(maps.Values(holders)))
 }
+
+func TestTheOnlyWorkerWithFreeCoresDecodesAPrerollOnceForAMustWindow(t *testing.T) {
+	for workerCount, expected := range map[dispatch.WorkerID]string{1: "a:6-8", 3: "a:7-8 a:6"} {
+		h := newSerialHarness(dispatch.Config{})
+		reportWorkers := func() (claims []claim.Claim) {
+			for worker := range workerCount {
+				claims = append(claims, h.sendReport(worker, claim.Report{
+					Registration: &claim.Registration{SlotCount: 4, CoreCount: 4}, Slots: slices.Repeat(claim.Slots{claim.IdleSlack}, 4),
+				})...)
+			}
+			return claims
+		}
+		h.advanceTime(claim.TickInterval, reportWorkers)
+		stated := newDemand("a", 6, 1)
+		stated.SourceCosts = buildSourceCosts(6, 10*time.Second)
+		requireClaims(t, expected, h.stateDemand(1, stated))
+		require.Empty(t, h.advanceTime(500*time.Millisecond, reportWorkers), "the run is not cut")
+	}
+}

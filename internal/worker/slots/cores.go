@@ -52,7 +52,10 @@ func (m *Manager) shareBlockedCores() {
 	}
 }
 
-func (j *job) isBlockingNow() bool { return j.IsBlocking && j.nextIndex == j.Segments.Start }
+// isBlockingNow includes the rest of the must window, for which the viewer waits next.
+func (j *job) isBlockingNow() bool {
+	return j.IsBlocking && (j.nextIndex == j.Segments.Start || j.Slack < 0)
+}
 
 func (j *job) isExclusiveNow() bool { return j.IsExclusive && j.Slack < 0 }
 

@@ -305,3 +305,16 @@ func TestAProbeMayOutlastTheTimeoutOfAnEncode(t *testing.T) {
 	tickUntilElapsed(time.Hour)
 	require.Zero(t, h.CountBusySlots())
 }
+
+func TestABlockingRunKeepsTheCoresUntilItHasSlack(t *testing.T) {
+	h := newHarness(t, 4, 4)
+	blocking := newClaim(2, -time.Second, 3)
+	blocking.IsBlocking, blocking.Continuations[0].Interval = true, time.Second
+	h.pushClaims(0, newClaim(1, time.Minute, 5))
+	h.pushClaims(0, blocking)
+	h.advanceWithAnswers(time.Second)
+	h.HandleEncoded(h.now, 2)
+	h.requireLog("start 1 x1, start 2 x4, suspend 1")
+	h.HandleEncoded(h.now, 2)
+	h.requireLog("resume 1")
+}
