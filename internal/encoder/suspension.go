@@ -8,6 +8,10 @@ import (
 // Suspension tells a running encode to stop using CPU without losing its
 // progress. The zero value is not suspended, and a nil pointer never is.
 type Suspension struct {
+	// OnStart, if set, is called at the start of the first WaitUntilResumed, which precedes each encoder process.
+	OnStart func()
+
+	startOnce   sync.Once
 	mutex       sync.Mutex
 	isSuspended bool
 	changed     chan struct{}
@@ -39,6 +43,9 @@ func (s *Suspension) GetState() (isSuspended bool, changed <-chan struct{}) {
 
 // WaitUntilResumed returns the error of ctx, once that is done or the encode is not suspended.
 func (s *Suspension) WaitUntilResumed(ctx context.Context) error {
+	if s != nil && s.OnStart != nil {
+		s.startOnce.Do(s.OnStart)
+	}
 	for isSuspended, changed := s.GetState(); isSuspended && ctx.Err() == nil; isSuspended, changed = s.GetState() {
 		select {
 		case <-changed:

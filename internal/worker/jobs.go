@@ -36,6 +36,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 	}
 	timer := startStageTimer(started, stage.Open)
 	control := &job{cancel: cancel, timer: timer}
+	control.suspension.OnStart = func() { w.update(func(now time.Duration) { w.manager.HandleEncoderStart(now, started.ID) }) }
 	w.jobs[started.ID] = control
 	if started.Track.Kind() != segment.KindMetadata && started.Part.Start == 0 {
 		w.encodesStarted[started.Tier].Inc()

@@ -33,6 +33,8 @@ type job struct {
 	isSuspended bool
 	// isBlocked means that the job waits for input, which continues while it is suspended.
 	isBlocked bool
+	// hasEncoder is set by HandleEncoderStart.
+	hasEncoder bool
 	// isHeld means that its output waits for a scan.
 	isHeld bool
 	// damage is claim.Outcome.Err for an index pass.
@@ -50,6 +52,10 @@ func (j *job) isShort() bool { return j.Cost <= shortCost && j.busyTime <= short
 // estimated cost, it grows with the overrun.
 func (j *job) getRemainingCost() time.Duration {
 	return max(j.Cost-j.busyTime-j.readTime, j.busyTime/8)
+}
+
+func (j *job) canPreempt(victim *job) bool {
+	return claim.CanPreempt(j.Slack, max(j.getRemainingCost(), 1), victim.Slack)
 }
 
 func (j *job) chargeTime(elapsed time.Duration) {
@@ -104,16 +110,16 @@ func deleteJob(jobs []*job, deleted *job) []*job {
 }
 
 func (m *Manager) listJobs() []*job {
-	return slices.Concat(m.running, m.waiting, m.inputBound, m.stalled, m.deferred, m.held)
+	return slices.Concat(m.running, m.waiting, m.inputBound, m.stalled, m.opening, m.deferred, m.held)
 }
 
 // listActiveJobs returns the jobs that run, with or without a slot.
 func (m *Manager) listActiveJobs() []*job {
-	return slices.Concat(m.running, m.inputBound, m.stalled, m.held)
+	return slices.Concat(m.running, m.inputBound, m.stalled, m.opening, m.held)
 }
 
-func (m *Manager) getJobLists() [6][]*job {
-	return [...][]*job{m.running, m.waiting, m.inputBound, m.stalled, m.deferred, m.held}
+func (m *Manager) getJobLists() [7][]*job {
+	return [...][]*job{m.running, m.waiting, m.inputBound, m.stalled, m.opening, m.deferred, m.held}
 }
 
 func (m *Manager) findJob(id claim.ID) *job {
@@ -141,7 +147,7 @@ func (m *Manager) assignSlots() {
 		}
 		if len(m.running) == m.config.SlotCount {
 			victim := slices.MaxFunc(m.running, compareSlack)
-			if !claim.CanPreempt(next.Slack, max(next.getRemainingCost(), 1), victim.Slack) {
+			if !next.canPreempt(victim) {
 				return
 			}
 			m.running, m.waiting = deleteJob(m.running, victim), append(m.waiting, victim)
@@ -227,4 +233,5 @@ func (m *Manager) removeJob(held *job) {
 	}
 	m.running, m.waiting, m.held = deleteJob(m.running, held), deleteJob(m.waiting, held), deleteJob(m.held, held)
 	m.inputBound, m.stalled, m.deferred = deleteJob(m.inputBound, held), deleteJob(m.stalled, held), deleteJob(m.deferred, held)
+	m.opening = deleteJob(m.opening, held)
 }

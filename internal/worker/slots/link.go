@@ -175,7 +175,7 @@ func (m *Manager) computeSlots() claim.Slots {
 		}
 	}
 	// Schedulers prefer other workers to the slots of stalled jobs, because the fault can be this worker's.
-	for range m.stalled {
+	for range m.listStalledJobs() {
 		slots = append(slots, min(freeSlack, claim.MaxForegroundSlack))
 	}
 	for len(slots) < m.config.SlotCount {
@@ -202,7 +202,7 @@ func (m *Manager) sendReports() {
 			schedulerLink.unanswered = append(schedulerLink.unanswered, report.RequestCount)
 		}
 		report.Slots, report.InputBoundCount = slices.Clone(slots), len(m.inputBound)
-		report.StalledClaims = listClaims(schedulerLink, (*job).isStalled, m.running, m.stalled, m.inputBound)
+		report.StalledClaims = listClaims(schedulerLink, (*job).isStalled, m.running, m.stalled, m.opening, m.inputBound)
 		report.HeldClaims = listClaims(schedulerLink, func(listed *job) bool { return listed.isHeld }, m.running, m.waiting, m.held)
 		report.ScanDemands = m.listScanDemands(schedulerLink)
 		m.relaySchedulerStates(report)

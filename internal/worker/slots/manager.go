@@ -75,6 +75,8 @@ type Manager struct {
 	// stalled holds the jobs that have freed their slots while they wait for input, and
 	// deferred those that do not start because their title has too many of them.
 	stalled, deferred []*job
+	// opening holds the jobs that have freed their slots before they have started an encoder.
+	opening []*job
 	// held holds the jobs that have freed their slots while their output waits for a scan.
 	held        []*job
 	scanDemands []scanDemand
@@ -375,6 +377,7 @@ func (m *Manager) advanceTime(now time.Duration) {
 
 // reconcile restores the invariants after an event and emits the resulting effects.
 func (m *Manager) reconcile() {
+	m.placeOpenedJobs()
 	m.updateDeferredJobs()
 	if m.isTakingClaims() {
 		m.assignSlots()

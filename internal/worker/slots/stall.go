@@ -63,11 +63,17 @@ func (m *Manager) updateStalledJobs() {
 		}
 	}
 	for _, held := range slices.Clone(m.running) {
-		if held.isStalled() && m.ensureStalledCapacity() {
-			m.running, m.stalled = deleteJob(m.running, held), append(m.stalled, held)
-			m.setSuspended(held, false)
-			m.pollSchedulers()
+		switch {
+		case m.canOpenWithoutSlot(held):
+			m.opening = append(m.opening, held)
+		case held.isStalled() && m.ensureStalledCapacity():
+			m.stalled = append(m.stalled, held)
+		default:
+			continue
 		}
+		m.running = deleteJob(m.running, held)
+		m.setSuspended(held, false)
+		m.pollSchedulers()
 	}
 }
 
@@ -78,7 +84,7 @@ func (m *Manager) updateDeferredJobs() {
 			m.releaseJob(held)
 		}
 	}
-	if len(m.stalled) == 0 {
+	if len(m.stalled)+len(m.opening) == 0 {
 		return
 	}
 	for _, held := range slices.Clone(m.waiting) {
@@ -94,14 +100,14 @@ func (m *Manager) isTitleStalled(title segment.TitleRef) bool {
 	if _, isEvicted := m.evictionTimes[title]; isEvicted && !m.hasStalledCapacity() {
 		return true
 	}
-	stalledCount := countJobs(m.stalled, title)
+	stalledCount := countJobs(m.listStalledJobs(), title)
 	return stalledCount > 0 && stalledCount+countJobs(m.running, title) >= m.computeTitleLimit()
 }
 
-// computeTitleLimit divides the capacity of m.stalled among its titles and one more.
+// computeTitleLimit divides the capacity of m.stalled among the stalled titles and one more.
 func (m *Manager) computeTitleLimit() int {
 	titles := map[segment.TitleRef]bool{}
-	for _, held := range m.stalled {
+	for _, held := range m.listStalledJobs() {
 		titles[held.Title] = true
 	}
 	return max(stalledJobsPerSlot*m.config.SlotCount/(len(titles)+1), 1)

@@ -28,6 +28,7 @@ func (h *harness) advanceWithAnswers(duration time.Duration) {
 func (h *harness) stallClaims(titleID string, ids ...claim.ID) {
 	for _, id := range ids {
 		h.pushClaims(0, newMustClaim(id, titleID))
+		h.HandleEncoderStart(h.now, id)
 		h.HandleBlocked(h.now, id, true)
 	}
 	h.advanceWithAnswers(time.Second)
@@ -100,6 +101,7 @@ func TestFurtherStalledTitlesEvictEachOtherButNotTheOldestJob(t *testing.T) {
 func TestLookAheadWorkNeedsASlotAfterAStall(t *testing.T) {
 	h := newHarness(t, 1, 1)
 	h.pushClaims(0, newClaim(1, time.Minute, 1))
+	h.HandleEncoderStart(h.now, 1)
 	h.HandleBlocked(h.now, 1, true)
 	h.advanceWithAnswers(time.Second)
 	h.pushClaims(0, newMustClaim(2, "healthy"))

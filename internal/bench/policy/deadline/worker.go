@@ -80,6 +80,7 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 			w.machine.Execute(func() {
 				if w.core.HandleBlocked(w.machine.Now(), started.ID, delay == 0); delay > 0 && w.jobs[started.ID] != nil {
 					w.startEncode(started.ID, work)
+					w.core.HandleEncoderStart(w.machine.Now(), started.ID)
 				}
 			})
 		})
