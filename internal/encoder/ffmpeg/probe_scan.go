@@ -33,6 +33,7 @@ func (p *titleProbe) scanAllPackets(
 	if content == nil && !p.isPartial && !p.isSmall() {
 		content = scan.StartPass(ctx, p.file, nil)
 		defer content.Close()
+		content.MarkUrgent()
 	} else if content == nil {
 		content = scan.OpenContent(ctx, p.file) // Jobs will need the bytes of a small source, and a pass starts at offset 0.
 	}

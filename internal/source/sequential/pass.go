@@ -18,6 +18,8 @@ const (
 	PieceBytes = 4 << 20
 	// readAheadBytes are loaded beyond the UnitBytes of the current piece.
 	readAheadBytes = 4 * PieceBytes
+	// urgentReadAheadBytes lets requests of 80 MB/s supply the bytes that one core can scan.
+	urgentReadAheadBytes = 12 * PieceBytes
 )
 
 // Piece is a range of a file whose load has started.
@@ -85,6 +87,8 @@ type Pass struct {
 	// loaded holds the current piece and the one before it, and pending those that follow.
 	loaded  []loadedPiece
 	pending []Piece
+	// aheadBytes is readAheadBytes, or urgentReadAheadBytes.
+	aheadBytes int64
 	// loadedEnd and startedEnd are the offsets at which loaded and pending end.
 	loadedEnd, startedEnd int64
 	damage                []Damage
@@ -102,10 +106,13 @@ type passKey struct{}
 // Start returns a context whose reads of one file belong to a pass. A read loads and authenticates all bytes before it.
 // One that lies over a piece behind the furthest is an ordinary read. The caller must Close the pass.
 func Start(ctx context.Context) (context.Context, *Pass) {
-	pass := &Pass{stop: func() {}}
+	pass := &Pass{stop: func() {}, aheadBytes: readAheadBytes}
 	pass.ctx, pass.cancel = context.WithCancel(source.MarkPipelined(ctx))
 	return context.WithValue(pass.ctx, passKey{}, pass), pass
 }
+
+// MarkUrgent widens the read-ahead, for a pass that a viewer waits for. It must precede the first read.
+func (p *Pass) MarkUrgent() { p.aheadBytes = urgentReadAheadBytes }
 
 // FindPass returns the pass of ctx, or nil.
 func FindPass(ctx context.Context) *Pass {
@@ -151,7 +158,7 @@ func (p *Pass) advanceLocked(end int64) error {
 			p.loaded[0].Release()
 			p.loaded = p.loaded[1:]
 		}
-		for len(p.pending) == 0 || p.startedEnd < p.loadedEnd+p.pending[0].UnitBytes+readAheadBytes {
+		for len(p.pending) == 0 || p.startedEnd < p.loadedEnd+p.pending[0].UnitBytes+p.aheadBytes {
 			piece, hasNext := p.startNext()
 			if !hasNext {
 				break

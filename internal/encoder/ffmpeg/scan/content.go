@@ -57,6 +57,9 @@ func StartPass(ctx context.Context, file source.File, reportProgress func(offset
 	return &Content{ctx: passContext, outerContext: ctx, file: file, pass: pass, reportProgress: reportProgress}
 }
 
+// MarkUrgent is sequential.Pass.MarkUrgent.
+func (c *Content) MarkUrgent() { c.pass.MarkUrgent() }
+
 // Close ends the loads of a pass.
 func (c *Content) Close() { c.pass.Close() }
 
