@@ -147,12 +147,16 @@ func (p *titleProbe) describeSource(ctx context.Context) error {
 	}
 	source.SetReadPlan(p.source, nil)
 	head := p.source
+	var speedArguments []string
 	if p.tables != nil {
-		head = p.tables.TruncateTables(p.source)
+		if head = p.tables.TruncateTables(p.source); p.tables.HasOnlyProResVideo() {
+			// Every frame is a keyframe, so ffprobe decodes dozens. Their slices are independent.
+			speedArguments = []string{"-threads:v", "0", "-thread_type:v", "slice"}
+		}
 	} else if err := p.scanMXF(ctx); err != nil {
 		return err
 	}
-	description, err := probe.Describe(ctx, p.runner, head)
+	description, err := probe.Describe(ctx, p.runner, head, speedArguments...)
 	if err == nil && p.tables != nil && description.Video != nil && p.tables.RevealReorderedFrames(description.Video) {
 		p.data.Patches, p.source = p.tables.Patches, mp4.ApplyPatches(p.source, p.tables.Patches)
 		description, err = probe.Describe(ctx, p.runner, p.tables.TruncateTables(p.source))
@@ -174,6 +178,7 @@ func (p *titleProbe) indexSource(ctx context.Context) (err error) {
 		}
 		p.data.MP4 = p.tables.BuildIndex(description, &p.pages)
 		p.data.EditedVideo = p.tables.BuildEditedVideo(description, &p.pages)
+		p.data.PCM = p.tables.BuildPCMIndex(description, &p.pages)
 		p.tables.MarkAudioGaps(description)
 		p.data.IsRetimed = p.tables.IsRetimed(description)
 		return p.tables.CheckEditRates(description)

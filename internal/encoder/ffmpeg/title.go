@@ -25,11 +25,14 @@ func (e *Encoder) ListIndexPages(job encoder.Job) []uint32 {
 	if job.Track.Kind() == segment.KindAudio {
 		stream = &data.Description.ListAudioTracks()[job.Track.ToEncoded().Ordinal()][0].Stream
 	}
-	if !data.GetIndex().HasStream(stream.Index) {
+	index := data.GetIndex()
+	if data.PCM.HasStream(stream.Index) {
+		index = data.PCM
+	} else if !index.HasStream(stream.Index) {
 		return nil
 	}
 	start := job.Manifest.GetTimeline(job.Manifest.FindTrack(job.Track)).GetStart(job.Segments.Start)
-	return data.GetIndex().ListPages(stream.Index, data.Description.Origin+start)
+	return index.ListPages(stream.Index, data.Description.Origin+start)
 }
 
 // titleReader reads the source of one job, and tells the job's gate what its output assumes about other bytes.

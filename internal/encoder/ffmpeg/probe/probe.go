@@ -27,9 +27,11 @@ const (
 )
 
 // Describe reads the start of source. It sets Stream.End to the declared value,
-// which is reliable only for MP4: see MeasureEnds.
-func Describe(ctx context.Context, runner *process.Runner, source *io.SectionReader) (*media.Description, error) {
-	head, err := readHead(ctx, runner, source)
+// which is reliable only for MP4: see MeasureEnds. speedArguments must not change the report of ffprobe.
+func Describe(
+	ctx context.Context, runner *process.Runner, source *io.SectionReader, speedArguments ...string,
+) (*media.Description, error) {
+	head, err := readHead(ctx, runner, source, speedArguments...)
 	if err != nil {
 		return nil, err
 	}

@@ -92,6 +92,8 @@ func (r *Reader) listDemultiplexers(timeRange media.TimeRange) []inputBuilder {
 		return nil
 	case r.Data.GetIndex().HasStream(timeRange.Stream.Index):
 		return []inputBuilder{r.BuildIndexedInput}
+	case r.Data.PCM.HasStream(timeRange.Stream.Index):
+		return []inputBuilder{r.buildPCMInput}
 	case len(r.Data.MXF) > 0:
 		return []inputBuilder{r.buildMXFInput}
 	case isVideo && mpeg.CanDemultiplexVideo(description):
@@ -107,6 +109,15 @@ func (r *Reader) listDemultiplexers(timeRange media.TimeRange) []inputBuilder {
 	default:
 		return []inputBuilder{r.buildTransportInput}
 	}
+}
+
+func (r *Reader) buildPCMInput(timeRange media.TimeRange) (input.Input, error) {
+	reader := container.NewReader(r.Source)
+	excerpt, err := r.Data.PCM.FindExcerpt(reader, r.LoadPage, timeRange)
+	if err != nil {
+		return input.Input{}, err
+	}
+	return input.NewExcerptInput(excerpt, reader, timeRange, KeepEveryPacket), nil
 }
 
 func (r *Reader) buildMXFInput(timeRange media.TimeRange) (input.Input, error) {

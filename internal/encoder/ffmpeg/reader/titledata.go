@@ -66,6 +66,8 @@ type TitleData struct {
 	// MPEG and MXF are set by the index pass of such a source.
 	MXF  mxf.Index  `json:",omitempty" output:"-"`
 	MPEG mpeg.Index `json:",omitempty" output:"-"`
+	// PCM indexes uncompressed audio that MP4 lacks. Only encodes use it. Earlier releases omit it.
+	PCM mp4.Index `json:",omitempty" output:"-"`
 	// EditedVideo indexes a video stream that MP4 lacks. Only encodes use it.
 	EditedVideo *mp4.EditedVideo `json:",omitempty"`
 	// IsRetimed is the result of mp4.Tables.IsRetimed.

@@ -25,7 +25,10 @@ const (
 	maxSampleCount = 8 << 20
 )
 
-var firstBoxTypes = []string{"ftyp", "moov", "mdat", "wide", "free"}
+var (
+	firstBoxTypes    = []string{"ftyp", "moov", "mdat", "wide", "free"}
+	proResEntryTypes = []string{"apco", "apcs", "apcn", "apch", "ap4h", "ap4x"}
+)
 
 // pageBuilder encodes samples into pages.
 type pageBuilder struct {
@@ -51,6 +54,8 @@ type trackBuilder struct {
 	edits                editList
 	// hasEditedSamples means that only its several edits make a video track invalid.
 	hasEditedSamples bool
+	// isUncompressed means that the track is invalid except for BuildPCMIndex.
+	isUncompressed bool
 	// isRetimed means that the timescale includes the rate of the edits, or that the probe has recorded a dwell edit or a gap.
 	isRetimed bool
 	// restartDelay is added to the decode times of fragments, so that they do not fall.
@@ -202,10 +207,10 @@ func (t *Tables) addMovie(movie box) {
 func (t *Tables) addTrack(track box) {
 	builder, table := &trackBuilder{tables: t}, track.findBox("mdia", "minf", "stbl")
 	// Uncompressed audio has one table entry per audio sample, and ffmpeg reads it by chunk.
-	isUncompressed := table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
+	builder.isUncompressed = table.findBox("stsz").getWord(1) != 0 && table.findBox("stts").getWord(3) == 1
 	builder.edits = parseEditList(track.findBox("edts", "elst"))
 	editStarts := builder.edits.starts
-	builder.isInvalid = isUncompressed || table.findBox("stsd").getWord(1) != 1 ||
+	builder.isInvalid = builder.isUncompressed || table.findBox("stsd").getWord(1) != 1 ||
 		len(editStarts) > 1 && track.findBox("mdia", "minf", "vmhd") == nil
 	builder.addTableSamples(table)
 	if len(editStarts) > 1 {
@@ -288,4 +293,19 @@ func (b *trackBuilder) findSample(offset int64) (sample container.Sample, isFoun
 func (t *Tables) IsVideoProtected(id int64) bool {
 	builder := t.builders[id]
 	return builder != nil && builder.media.findBox("minf", "stbl", "stsd").skipBytes(2*wordBytes).findBox("encv") != nil
+}
+
+// HasOnlyProResVideo reports whether the file has video tracks, and all have one of the sample entries of ProRes.
+func (t *Tables) HasOnlyProResVideo() (hasVideo bool) {
+	for _, builder := range t.builders {
+		if builder.media.findBox("minf", "vmhd") == nil {
+			continue
+		}
+		for entryType := range builder.media.findBox("minf", "stbl", "stsd").skipBytes(2 * wordBytes).listAllChildren() {
+			if hasVideo = slices.Contains(proResEntryTypes, entryType); !hasVideo {
+				return false
+			}
+		}
+	}
+	return hasVideo
 }
