@@ -29,8 +29,30 @@ func (m *Manager) applyJobStates() {
 		}
 	}
 	for _, held := range m.running {
-		m.setSuspended(held, slices.ContainsFunc(exclusiveJobs, held.yieldsCoreTo))
+		if held.Tier == demand.Must {
+			m.setSuspended(held, slices.ContainsFunc(exclusiveJobs, held.yieldsCoreTo))
+		}
 	}
+	exclusiveJobs = append(exclusiveJobs, m.listDividingJobs()...)
+	for _, held := range m.running {
+		if held.Tier != demand.Must {
+			m.setSuspended(held, slices.ContainsFunc(exclusiveJobs, held.yieldsCoreTo))
+		}
+	}
+}
+
+// listDividingJobs returns the threaded jobs that are out of slack, if together they have the threads of an exclusive one.
+func (m *Manager) listDividingJobs() (jobs []*job) {
+	threadCount := 0
+	for _, held := range m.running {
+		if held.threadCount > 1 && held.Slack < 0 && !held.isSuspended {
+			jobs, threadCount = append(jobs, held), threadCount+held.threadCount
+		}
+	}
+	if threadCount < minExclusiveThreads {
+		return nil
+	}
+	return jobs
 }
 
 // shareBlockedCores suspends the waiting jobs, except for one for each running job that waits for input.

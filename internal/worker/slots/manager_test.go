@@ -174,7 +174,10 @@ func TestABlockingSegmentGetsAllCores(t *testing.T) {
 	h.pushClaims(0, blocking, newClaim(3, -time.Second, 1), newClaim(4, -time.Second, 1))
 	h.requireLog("start 1 x1, start 2 x8, suspend 1")
 	h.HandleEncoded(h.now, 2)
-	h.requireLog("resume 1, start 3 x4, start 4 x4")
+	h.requireLog("start 3 x4, start 4 x4")
+	h.HandleEncoded(h.now, 3)
+	h.HandleEncoded(h.now, 4)
+	h.requireLog("resume 1")
 }
 
 func TestAnExclusiveClaimSuspendsOtherWorkAndOffersNoSlot(t *testing.T) {
