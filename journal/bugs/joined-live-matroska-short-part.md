@@ -21,3 +21,5 @@ The probe now searches for an EBML header between two samples if, at the mean bi
 
 **Final fix.** The probe reads a live or truncated recording whole, with the [index pass's scanner](../index-pass.md), and the sampling is deleted. The first play of such a
 title waits for that read: 7 s for 2 GB of GCM chunks at 80 MB/s for each request. `TestLargeLiveRecordingWhoseTimestampsStartAfterThoseOfAShortOne` shows it.
+
+**Later,** that read got [a wider window](../plain-use-seeks.md#live-matroska): 3.2 instead of 7.1 s for 1.5 GB, on a fast link. `TestAnUrgentPassLoadsMorePiecesAtOnce` covers it.

@@ -20,8 +20,10 @@
     throughput, and some viewers got nothing in 75 s. Scanning only after 1.5 s without any acquisition was no better. That is undone too.
 - **Fix** of the rest of cause 2: a slice that has waited 1 s for memory reads one byte of its chunk. If that is answered, it may also take a separate 16 MiB.
   It keeps its position in the first queue and is read once, so a slow source loses nothing but that request. Titles that hang only within a long body can still fill both.
-- **Open:** cause 1. `TestManyStalledTitlesDelayNoOtherTitle` is expected to fail. Six titles hold a slot for 8 s. It tests a worker, so a fix in the scheduler needs another test.
-  A title cannot be told from a healthy one before it has had a slot. A shorter `stallTime` with more stalled encoders would only move the bound, and cost memory.
-  With as many encoders as now, it would evict the reads of a source that is only slow. What would remove the cause is a claim that reads its input before it takes a slot and an encoder.
-  [`fairshare.Limiter`](../stalled-titles.md) does not apply to slots: its overflow would be further encoder processes.
-- **Tests:** `TestKeysThatNeverReleaseLeaveCapacityToOthers`, `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle`.
+- **Fix** of cause 1: a job reads its first packets before it starts an encoder. One that waits there has little memory, so eight for each slot can wait without a slot,
+  beside the two stalled encoders. The first leaves its slot after 1 s, the second after 0.5 s, and later ones after about 0.3 s. Six titles held a slot for 8 s, and now for under 3 s.
+  Jobs that get their input together are suspended beyond the bound on encoders, and not released, so a slow source is read once.
+- **Open:** a title cannot be told from a healthy one before it has had a slot, so each still costs 0.3 s. The former rules apply beyond ten for each slot, to probes beyond
+  the four that need no slot, and to a source that ffmpeg reads itself or that hangs after the first packets.
+- **Tests:** `TestManyStalledTitlesDelayNoOtherTitle`, `TestJobsThatGetTheirFirstInputTogetherStartFewEncodersAndAllComplete`,
+  `TestKeysThatNeverReleaseLeaveCapacityToOthers`, `TestHungReadsThatHoldAllMemoryDelayNoOtherTitle`.

@@ -8,6 +8,7 @@
   at most 90%, so at least one runs. A probe that waits for a hung source stops counting after 1 s.
 - **Deleted:** both thresholds, and the direct probe with its refusal. It existed so that a newcomer to an original would not wait behind encodes, and
   it duplicated the claim. A viewer's probe now takes no slot with any source, as it already did with a remote one.
+- **Result:** the tester's script passes with its control, once each. At a load of 0.75 to 0.83, the burst of 24 drained in 10 s, and later plays started in 0.3 to 0.9 s.
 - **Not chosen:** no rule at all. With five probes for each slot, [seeks took four times as long](../scans-and-index-claims.md#four-times-the-arrivals) in an overload.
 - **Tests:** `TestABacklogOfProbesDrainsInOrderWithTheCPUTimeThatRemuxesLeave`, `TestAProbeWaitsNeitherForAStalledOneNorInASessionThatHasPlayed`,
   `TestAViewersProbeOfALocalSourceDoesNotWaitBehindLateEncodes`. They replace `TestNewcomersProbesWaitWhileRemuxesFillTheWorkers` and
