@@ -35,14 +35,11 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 		ctx = source.PreferFewRequests(ctx)
 	}
 	timer := startStageTimer(started, stage.Open)
-	control := &job{cancel: cancel, timer: timer}
-	control.suspension.OnStart = func() { w.update(func(now time.Duration) { w.manager.HandleEncoderStart(now, started.ID) }) }
+	onStart := func() { w.update(func(now time.Duration) { w.manager.HandleEncoderStart(now, started.ID) }) }
+	control := &job{cancel: cancel, timer: timer, suspension: encoder.Suspension{OnStart: onStart}}
 	w.jobs[started.ID] = control
-	if started.Track.Kind() != segment.KindMetadata && started.Part.Start == 0 {
-		w.encodesStarted[started.Tier].Inc()
-	}
+	w.countStart(started)
 	if !started.Part.IsWhole() {
-		w.partsStarted.Inc()
 		w.parts.PrefetchParts(started.OtherParts)
 	}
 	partID := started.ID
@@ -102,6 +99,15 @@ func (w *worker) StartJob(started claim.Claim, threadCount int) {
 			delete(w.jobs, started.ID)
 		})
 	})
+}
+
+func (w *worker) countStart(started claim.Claim) {
+	if started.Track.Kind() != segment.KindMetadata && started.Part.Start == 0 {
+		w.encodesStarted[started.Tier].Inc()
+	}
+	if !started.Part.IsWhole() {
+		w.partsStarted.Inc()
+	}
 }
 
 // StartJoin implements slots.Effects.

@@ -17,7 +17,8 @@ import (
 
 func TestPCMInQuickTimeIsReadWithoutItsVideoAndEqualsTheResultOfASeek(t *testing.T) {
 	t.Parallel()
-	const input = "-f lavfi -i color=s=320x180:r=25:d=7,noise=alls=60:allf=t %s -f lavfi -i anoisesrc=d=6.5:seed=1:r=48000 -c:v prores %s"
+	const input = "-f lavfi -i color=s=320x180:r=25:d=7,noise=alls=60:allf=t " +
+		"%s -f lavfi -i anoisesrc=d=6.5:seed=1:r=48000 -c:v prores %s"
 	for name, test := range map[string]struct {
 		audioInputOptions, options string
 		isIndexed                  bool

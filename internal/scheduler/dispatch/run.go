@@ -36,7 +36,9 @@ func (v *viewer) isRunBoundary(id segment.Track, index uint32) bool {
 
 // planContinuations returns the further segments of a run that starts with planned, at the segment of first.
 // The run grows with its slack and ends at a keyframe, but holds only segments that it will finish in time.
-func (p *claimPlanner) planContinuations(first *cursor, holder *worker, planned *claim.Claim, threadCount int) []claim.Continuation {
+func (p *claimPlanner) planContinuations(
+	first *cursor, holder *worker, planned *claim.Claim, threadCount int,
+) []claim.Continuation {
 	var continuations []claim.Continuation
 	minLength, alignedCount := min(int(max(planned.Slack, 0)/p.tuning.SlackPerSegment), p.tuning.AmortizedRunLength), -1
 	// Short runs repeat the pre-roll and add claims, which would keep a lagging queue lagging.

@@ -67,7 +67,9 @@ func (b *trackBuilder) addPCMPackets(frameBytes int64) (isValid bool) {
 		}
 		for remainingCount > 0 {
 			count := min(remainingCount, pcmPacketSampleCount)
-			b.encodeSample(container.Sample{Offset: offset, Size: count * frameBytes, PTS: b.decodeTime, Duration: count, IsKeyframe: true})
+			b.encodeSample(container.Sample{
+				Offset: offset, Size: count * frameBytes, PTS: b.decodeTime, Duration: count, IsKeyframe: true,
+			})
 			offset, b.decodeTime, remainingCount = offset+count*frameBytes, b.decodeTime+count, remainingCount-count
 		}
 	}
