@@ -15,7 +15,9 @@ import (
 	"github.com/dimora/playhead/internal/wait"
 )
 
-var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var bodyBuffers, prefixBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+func newBuffer() any { return new([]byte) }
 
 // StartFetch implements viewer.Service. A fetch needs the title, and then the video and the default audio in parallel.
 func (r *replay) StartFetch(fetch *viewer.Fetch) {
@@ -95,15 +97,21 @@ func (r *replay) CancelFetch(fetch *viewer.Fetch) {
 func (r *replay) fetchSegment(
 	ctx context.Context, session *session, id trace.SegmentID, track *client.Track, cmcd string,
 ) (wasCold bool) {
-	buffer := bodyBuffers.Get().(*[]byte)
-	defer bodyBuffers.Put(buffer)
 	state, titleID := &r.titles[id.TitleIndex], r.Trace.Titles[id.TitleIndex].ID
-	request := client.SegmentRequest{URL: track.FormatSegmentURL(int(id.Index)), SessionID: session.id, CMCD: cmcd, Buffer: *buffer}
+	request := client.SegmentRequest{URL: track.FormatSegmentURL(int(id.Index)), SessionID: session.id, CMCD: cmcd}
 	if session.requestsPrefixes && !id.Track.IsCopied() {
 		request.PrefixBytes = prefixBytes
 	} else if r.HashInterval > 1 && rand.N(r.HashInterval) > 0 {
 		request.PrefixBytes, request.DiscardRest = prefixBytes, discardBody
 	}
+	// With one pool for both, every waiting request for a prefix would come to hold the memory of a whole segment.
+	buffers := &bodyBuffers
+	if request.PrefixBytes > 0 {
+		buffers = &prefixBuffers
+	}
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	request.Buffer = *buffer
 	exchange := Exchange{
 		Method: http.MethodGet, Title: state.document, SegmentID: id, FirstStart: time.Now(), IsStock: r.Player.IsStock,
 	}
