@@ -42,4 +42,32 @@ All ran on 32 cores beside other builds and tests.
 | `TestLossOfMostDisksGivesNoURLASecondVersion` got 200 for the old URL, once in three runs | Probably the gateway's cache, before it had reconnected to the store. The test did not compare the bytes | It waits for the new URL, and requires the same bytes until then |
 | The playback key after a click on the video's controls, once | Probably a key press between the change of the element's state and its event, at which the player takes the focus | The test waits for the event |
 
-`make -n test` runs the end-to-end tests, because their recipe line contains `$(MAKE)`.
+## Eight cores
+
+CI moved from 32 cores to 8, where a sixth of the cores is one. No test left CI, and no limit changed but the timeout of a test binary, from 30 to 60 minutes.
+
+| Option | Result |
+|---|---|
+| Disjoint cores for the three groups | Not built: the computing packages, with most of the CPU time, would keep two or three cores while the others idle |
+| **Half of the cores for each real-time group, and the computing packages on all at idle priority (chosen)** | A task of that class yields its core at once. The groups still share caches and the disk |
+| The computing packages at idle priority beside the end-to-end tests | Rejected. With Linux's autogroups, a priority counts only within a session, and each browser starts its own. It would get half of a contended core |
+| Four end-to-end tests at once instead of two (chosen) | Every parallel test passed two at a time on a share of about three cores |
+| The race tests beside the compiler and the linters, as before | Rejected: they are the real-time packages, with the same timeouts |
+
+All runs below shared the 8 cores with seven other builds, at a load average of 50 to 130, so their wall times say little about CI.
+
+| Stage | Wall time | CPU time | Peak memory |
+|---|---|---|---|
+| End to end, two at once, with two cold builds | 54 min | 83 min | 8.5 GiB |
+| Real-time packages | 24 min, of which 10 in tests | 12 min | 1.3 GiB |
+| Store: its real-time tests and 13 in virtual time | Stopped after 19 min | 14 min | 9.5 GiB |
+
+| Failure | Cause | Change |
+|---|---|---|
+| Firefox did not play one title, on 32 cores | [A hidden tab](bugs/hidden-firefox-tab-never-plays.md) | A window for each page |
+| Three players left the original in `TestBrowsersPresentTheExactFramesOfOriginals` | 15 pages played at once, and their estimates of the bandwidth fell | One page for every two cores |
+| `TestTimingPromisesHoldUnderFaults` | A fake encode takes CPU time, and the most delayed node waited for a core 62 to 95% of the time | One cluster for every four cores, whatever `-parallel` is |
+| `TestLongReplacementIsReadyInTime`: 4.6 s, and over 8 s | The same load. As the only test beside the builds, it took 2.95 s of its 3 | None: it needs four idle cores |
+
+Suspected and not found: that hls.js halves its buffer limit in "keeps its buffer through an outage". It does so for a segment that was loaded but never appended.
+In 40 runs under that load the test passed, and hls.js logged no reduction.
