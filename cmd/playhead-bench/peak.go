@@ -85,7 +85,7 @@ func runLocalPeak(command *cobra.Command, config localrun.Config, peak localrun.
 		return err
 	}
 	arguments := slices.Concat(os.Args[1:], []string{"--layout", layoutPath, "--set", "cold-tier=" + coldPath})
-	return localrun.RunZones(command.Context(), toolCores, arguments, command.OutOrStdout(), command.ErrOrStderr())
+	return localrun.RunZones(command.Context(), config, toolCores, arguments, command.OutOrStdout(), command.ErrOrStderr())
 }
 
 func selectPhases(secondsByName map[string]int, playsEncodes bool) ([]localrun.Phase, error) {
