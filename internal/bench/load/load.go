@@ -222,6 +222,10 @@ func (r *replay) playTrace() {
 		now := min(time.Since(r.start), r.Trace.Duration)
 		r.population.AdvanceTo(now)
 		applyResult()
+		// One result for each advance would let a generator that has fallen behind start requests faster than it ends them.
+		for range len(r.results) {
+			(<-r.results)()
+		}
 		if now == r.Trace.Duration {
 			r.population.Finish()
 			return
