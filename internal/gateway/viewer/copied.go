@@ -53,8 +53,8 @@ type CopiedRequest struct {
 	playTime   time.Duration
 	// neededAt is the time at which playback reaches start, unless a statement gives that.
 	neededAt time.Duration
-	// dueAt is the time of the request, less the time that its player has already lost by waiting.
-	dueAt                      time.Duration
+	// dueAt is requestedAt, less the time that its player has lost by waiting, or plus some of what it has gained.
+	requestedAt, dueAt         time.Duration
 	hasHint, isPaced, isUrgent bool
 }
 
@@ -92,7 +92,8 @@ func (v *Viewer) OpenCopiedRequest(now time.Duration, key segment.Key, timeline 
 	if len(track.open) == 0 && now-track.closedAt > request.playTime {
 		track.nextDueAt = now // A player that has lost time would not be idle.
 	}
-	request.neededAt, request.dueAt = now+lead, min(max(track.nextDueAt, now-maxPrefetchWait), now)
+	request.requestedAt, request.neededAt = now, now+lead
+	request.dueAt = min(max(track.nextDueAt, now-maxPrefetchWait), now+request.playTime/2)
 	track.anchorPosition, track.anchorTime, track.nextDueAt = start, request.neededAt, request.dueAt+request.playTime
 	if request.isPaced = track.pacedEnd <= now; request.isPaced {
 		track.pacedEnd = max(track.pacedEnd, now-demand.MustHorizon) + request.playTime
@@ -110,16 +111,19 @@ func (v *Viewer) UpdateCopiedNeed(now time.Duration, request *CopiedRequest) Nee
 	} else if !request.hasHint {
 		maxWait = min(maxWait, request.playTime/2) // A skip within the buffer makes lead too long.
 	}
+	promotionAt := min(request.dueAt+maxWait, request.requestedAt+maxPrefetchWait)
 	oldestIndex := slices.IndexFunc(track.open, func(open *CopiedRequest) bool { return !open.isUrgent })
 	switch {
 	case request.isUrgent || lead <= MaxUrgentLead:
-	case now >= max(request.dueAt+maxWait, track.nextPromotionAt) && track.open[oldestIndex] == request:
-		// The subtraction makes up for the time between two calls.
-		track.nextPromotionAt = now + min(request.playTime, demand.MustHorizon) - UpdateInterval
+	case now >= max(promotionAt, track.nextPromotionAt) && track.open[oldestIndex] == request:
+		// The time between two calls must not lower the rate.
+		track.nextPromotionAt = max(track.nextPromotionAt, now-UpdateInterval) + min(request.playTime, demand.MustHorizon)
 	default:
 		return Need{Lead: lead, IsPaced: request.isPaced}
 	}
-	request.isUrgent = true
+	if request.isUrgent = true; !request.isPaced { // It counts as load, so a later request need not.
+		request.isPaced, track.pacedEnd = true, min(track.pacedEnd+request.playTime, now+MaxUrgentLead)
+	}
 	return Need{Lead: min(lead, MaxUrgentLead), IsPaced: request.isPaced}
 }
 

@@ -84,6 +84,9 @@ func TestAnyClientGetsAboutItsPlaybackRateWithoutSpareCapacity(t *testing.T) {
 		}
 		mediaTime := segment.GetStart(requestCount - uint32(client.connectionCount))
 		require.GreaterOrEqual(t, mediaTime, duration-maxPrefetchWait, name)
+		if client.stride == 1 {
+			require.Less(t, mediaTime, duration+8*segment.Duration, name)
+		}
 		require.Less(t, mediaTime, 5*duration/2, name)
 	}
 }
