@@ -107,6 +107,19 @@ func TestThroughputExcludesTheEncodeWaitAndFollowsTheLink(t *testing.T) {
 	require.Zero(t, f.transferReady(3, 1_000_000, 5*time.Second), "the link has become slow")
 }
 
+func TestPlayerWithTwoOpenRequestsHasAThroughputWhileItWaitsForEncodes(t *testing.T) {
+	const encodeTime, transferTime = time.Second, 150 * time.Millisecond
+	f := newStockFixture()
+	for index := range uint32(10) {
+		f.now += encodeTime
+		wait := min(f.now, 2*encodeTime-transferTime)
+		bitsPerSecond, _ := f.viewer.ObserveResponse(f.now, wait, title.Key(segment.Track720p, index), 1_000_000)
+		if index >= 2 {
+			require.InDelta(t, 80e6, bitsPerSecond, 1)
+		}
+	}
+}
+
 func TestOnlyAPlayerThatHasReceivedVideoIsPlaying(t *testing.T) {
 	f := newFixture()
 	for index := range uint32(3) {

@@ -26,20 +26,34 @@ const (
 // throughputMeter estimates the bandwidth to a player from the gap between the start of one response and the
 // next request. Unlike TCP statistics, that covers proxies, and unlike the player's own estimate, no encode wait.
 type throughputMeter struct {
-	latestIndex, latestByteCount uint32
-	respondedAt                  time.Duration
-	hasGap                       bool
+	latest, previous sentResponse
+	hasGap           bool
 	// bitsPerSecond is the highest value that a sample and its predecessor, if any, have reached, at measuredAt.
 	latestSample, bitsPerSecond float64
 	measuredAt                  time.Duration
 }
 
+type sentResponse struct {
+	index, byteCount uint32
+	startedAt        time.Duration
+}
+
+// measureThroughput returns the bits per second of r if its end has caused a request at requestedAt, or zero.
+func (r sentResponse) measureThroughput(requestedAt time.Duration) float64 {
+	if gap := requestedAt - r.startedAt; gap >= minTransferGap && gap <= maxSampleGap {
+		return 8 * float64(r.byteCount) / max(gap-turnaroundTime, gap/maxTurnaroundGain).Seconds()
+	}
+	return 0
+}
+
 // addResponse records the start of a response that was held for wait, and reports whether the player was idle before it.
 func (m *throughputMeter) addResponse(now, wait time.Duration, index uint32, byteCount int) (wasIdle bool) {
-	gap, sample := now-wait-m.respondedAt, 0.0
-	isNext, bitCount := index == m.latestIndex+1, 8*float64(m.latestByteCount)
-	if isNext && gap >= minTransferGap && gap <= maxSampleGap {
-		sample = bitCount / max(gap-turnaroundTime, gap/maxTurnaroundGain).Seconds()
+	gap, sample := now-wait-m.latest.startedAt, 0.0
+	isNext, bitCount := index == m.latest.index+1, 8*float64(m.latest.byteCount)
+	if isNext && gap >= minTransferGap {
+		sample = m.latest.measureThroughput(now - wait)
+	} else if isNext && index == m.previous.index+2 {
+		sample = m.previous.measureThroughput(now - wait) // Shaka has two requests open while it waits for encodes.
 	}
 	wasIdle = isNext && gap <= maxTransferGap && (gap-maxSampleGap).Seconds()*m.bitsPerSecond > idleMargin*bitCount
 	confirmed := min(sample, cmp.Or(m.latestSample, sample))
@@ -47,7 +61,7 @@ func (m *throughputMeter) addResponse(now, wait time.Duration, index uint32, byt
 		m.bitsPerSecond, m.measuredAt = confirmed, now
 	}
 	m.hasGap = bitCount > 0
-	m.latestIndex, m.latestByteCount, m.respondedAt, m.latestSample = index, uint32(byteCount), now, sample
+	m.previous, m.latest, m.latestSample = m.latest, sentResponse{index, uint32(byteCount), now}, sample
 	return wasIdle
 }
 
