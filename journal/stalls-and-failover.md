@@ -19,6 +19,20 @@ Other processes used those cores, so counts say more than times.
 
 **Wrong guess: that look-ahead encodes delay remuxes.** They keep the workers 98% busy, but at niceness 19 a thread beside them woke within 0.1 to 0.2 ms, as with `SCHED_IDLE`.
 
+## The choice of workers
+- Stalled workers are left out before the rendezvous choice, and their open calls move from 0.75 s on. Only answered calls count for the mean latency.
+- A call times out if one that started later has been answered. Otherwise the delay is common to all workers, and 8 calls move, and then 2 each second.
+- A ping as the evidence was not built: a worker whose source hangs answers it.
+
+600 viewers at 0.2 Mbit/s on one gateway, one run each. No wait was late before or after, because the schedulers delist a silent worker after about 1.2 s.
+
+| Fault, for 20 s | Longest wait before and after | Remuxes of each remaining worker, after |
+|---|---|---|
+| A zone with 4 of 12 workers is cut off | 1.16, 0.85 s | 1,450 to 1,826 |
+| 1 of 20 workers pauses | 0.38, 0.72 s | 390 to 950. With 40 titles, the totals of the run differ as much |
+
+With three pauses of 4 s of the store, the budget lowered the longest wait from 5.6 to 4.5 s.
+
 ## The meter
 - A sample is saturated only if half of its calls have waited. A lost zone delays a third.
 - The capacity is the rate from the peak of the queue on. A queue can grow in a stall, but it drains at full speed.
