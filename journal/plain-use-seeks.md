@@ -21,14 +21,14 @@ Seconds for a must window. Each column adds to the one before it.
 
 - **One run.** Each segment had its own claim, and each decoded from the same keyframe. The planner took a new claim to have a core of its own, and the blocking one to have one thread.
   It now counts those threads if no other worker has free cores. The encoder no longer restarts after the first segment, unless the next starts at a keyframe.
-  The first segment took 0.8 to 1.6 s before, and takes 0.8 to 1.4 s. With three viewers, the first waits longer for it (1.3 to 3.3 instead of 1.0 to 1.3 s) and the last less (1.9 to 3.3 instead of 4.1 s).
+  The first segment took 0.8 to 1.6 s before, and takes 0.8 to 1.4 s. Among three viewers, its shortest wait rose from about 1.1 s to between 1.3 and 2.8 s, and its longest fell from 4.2 s to between 2.8 and 3.3 s.
 - **Keeping the cores.** After the first segment, three look-ahead jobs resumed, and each further segment took 0.7 to 0.9 s instead of 0.4 s.
 - **PCM in QuickTime** had no index, so each audio segment launched ffmpeg, which read the interleaved video through the proxy: 0.35 s of CPU time.
   It now takes the resident encoder, and the bytes of its segments are equal. That alone gained nothing visible here, where decoding dominates. It was not timed with S3.
 - **The probe of ProRes** decodes 35 frames, since all are keyframes. Slice threads took it from 1.3 to 1.4 s to 0.7 to 0.9 s. One core gains nothing.
   Wrong guess: that the probe sampled keyframes for a larger picture. It does so only below 1080p.
 
-ProRes is late because it is costly: the decoder takes 1.4 s for each segment, two thirds of the job. Three seeks at once need over 4 s of all four cores.
+ProRes is late because it is costly: the decoder takes 1.4 s for each segment, two thirds of the job. Three seeks at once in the H.264 need about 4 s of all four cores.
 
 ## Live Matroska
 [No sample can exclude a join](bugs/joined-live-matroska-short-part.md), so the read of the whole file stays. Seconds for the probe of 1.5 GB, two each:

@@ -23,6 +23,8 @@
 - **Fix** of cause 1: a job reads its first packets before it starts an encoder. One that waits there has little memory, so eight for each slot can wait without a slot,
   beside the two stalled encoders. The first leaves its slot after 1 s, the second after 0.5 s, and later ones after about 0.3 s. Six titles held a slot for 8 s, and now for under 3 s.
   Jobs that get their input together are suspended beyond the bound on encoders, and not released, so a slow source is read once.
+- **Result** of `chaos --scenario hung-source --workers 3 --load 0.4` on four cores, with seeds 3 and 4, in turn with 6c5b80c0: the longest wait of the
+  scenario's prober fell from 7.0 and 6.4 s to 1.9 and 1.9 s. The throughput of a source that is slow for all titles was not measured again.
 - **Open:** a title cannot be told from a healthy one before it has had a slot, so each still costs 0.3 s. The former rules apply beyond ten for each slot, to probes beyond
   the four that need no slot, and to a source that ffmpeg reads itself or that hangs after the first packets.
 - **Tests:** `TestManyStalledTitlesDelayNoOtherTitle`, `TestJobsThatGetTheirFirstInputTogetherStartFewEncodersAndAllComplete`,
