@@ -96,6 +96,8 @@ func (l *filteringListener) receiveDescriptor() (descriptor int, isOpen bool) {
 // runFilters closes passed when no session waits, or socket is closed.
 func (l *filteringListener) runFilters(socket syscall.RawConn, passed, prioritized chan<- int) {
 	defer close(passed)
+	setAcceptDeferral(socket, readHeaderTimeout)
+	defer setAcceptDeferral(socket, 0)
 	var filters sync.WaitGroup
 	defer filters.Wait()
 	for range filterCount {
@@ -124,6 +126,14 @@ func (l *filteringListener) runFilters(socket syscall.RawConn, passed, prioritiz
 			}
 		})
 	}
+}
+
+// setAcceptDeferral makes the kernel withhold a connection for up to timeout, until its first bytes have arrived.
+// The filters would otherwise find no request in up to half of the connections.
+func setAcceptDeferral(socket syscall.RawConn, timeout time.Duration) {
+	_ = socket.Control(func(listening uintptr) { // It fails only for a closed socket.
+		_ = unix.SetsockoptInt(int(listening), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, int(timeout.Seconds()))
+	})
 }
 
 // openConnection takes ownership of descriptor. It returns nil if the client has timed out.

@@ -100,6 +100,27 @@ func TestSaturatedListenerAcceptsStartedSessionsBeforeASurge(t *testing.T) {
 	require.Subset(t, actual, expected)
 }
 
+func TestSaturatedListenerRefusesAStatementThatArrivesAfterItsConnection(t *testing.T) {
+	listener := newSaturatedListener(t)
+	acceptRequest := func() {
+		expected := sendRawRequest(t, listener, "GET /readyz HTTP/1.0\r\n\r\n")
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		require.NoError(t, accepted.Close())
+		require.Equal(t, expected.LocalAddr().String(), accepted.RemoteAddr().String())
+	}
+	acceptRequest() // This starts the filters.
+	late := sendRawRequest(t, listener, "")
+	acceptRequest()
+	_, err := late.Write([]byte(formatStatement("new", "")))
+	require.NoError(t, err)
+	require.NoError(t, late.SetReadDeadline(time.Now().Add(time.Minute)))
+	response, err := http.ReadResponse(bufio.NewReader(late), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
 func TestSaturatedListenerDefersOnlyAuthorizedStatements(t *testing.T) {
 	listener, keyPath := newSaturatedListener(t), filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, keyfile.Create(keyPath, token.GenerateKey()))

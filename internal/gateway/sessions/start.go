@@ -31,6 +31,8 @@ const (
 	// Near the capacity, the delay is periodic. So newcomers follow its peak, which decays by peakDecay in each sample.
 	// At maxPeakDelay their growth rate is minNewcomerRate.
 	maxPeakDelay, peakDecay, minNewcomerRate = 300 * time.Millisecond, 0.98, 0.002
+	// A mean delay below idleDelay shows idle resources, and raises the growth rate up to idleGrowthRate.
+	idleDelay, idleSampleSpan, idleGrowthRate = 20 * time.Millisecond, 10, 0.3
 	// A CPU delay above suspensionDelay throughout a suspensionPeriod suspends up to
 	// maxSuspendedShare of the sessions: those without which the queue ends within drainPeriod.
 	suspensionDelay               = 500 * time.Millisecond
@@ -55,6 +57,10 @@ type startLimiter struct {
 	ramp  ramp.Ramp
 	// credit is the number of sessions that may start before the next sample.
 	credit float64
+	// passCount new sessions have passed ScheduleRetry since the latest sample, which left room for passLimit.
+	passCount, passLimit float64
+	// requestDelay is the longest wait for any of the gateway's resources, in seconds.
+	requestDelay average.Moving
 	// grants holds a *startGrant for each started session, the oldest first.
 	grants list.List
 	// grantCounts is keyed by the hash of a session's name.
@@ -124,6 +130,16 @@ func (l *startLimiter) hasCapacityLocked(nameHash uint64) bool {
 		return l.grants.Len() < ramp.MinSessionCount
 	}
 	return l.credit >= 1 || l.grants.Len() < max(ramp.MinSessionCount, int(l.refillCount))
+}
+
+// takePassLocked is hasCapacityLocked for a request that has yet to reach its handler. The credit remains until
+// one does, so all waiting sessions would meanwhile pass, and get a refusal that costs several times as much.
+func (l *startLimiter) takePassLocked(nameHash uint64) bool {
+	if _, isSuspended := l.suspensionExpiries[nameHash]; isSuspended || !l.hasCapacityLocked(nameHash) {
+		return l.hasCapacityLocked(nameHash)
+	}
+	l.passCount++
+	return l.passCount <= max(l.passLimit, 1)
 }
 
 // requestGrant returns a grant, or the time after which the client should ask again. If canPostpone, it may return neither.
@@ -215,6 +231,13 @@ func (l *startLimiter) getCPUDelayLocked() time.Duration {
 	return time.Duration(l.cpuDelay.Mean * float64(time.Second))
 }
 
+func (l *startLimiter) addRequestDelayLocked(delay time.Duration) {
+	if l.egress.GetState(0) != capacity.Free {
+		delay = max(delay, ramp.MaxDelay)
+	}
+	l.requestDelay.AddExponentialSample(delay.Seconds(), idleSampleSpan)
+}
+
 // AddDelaySample records how long requests wait for the CPU and for a read. The owner calls it every ramp.UpdateInterval.
 func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 	t.starts.mutex.Lock()
@@ -236,6 +259,7 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 		t.starts.pacingTime = 0
 	}
 	t.starts.refillCount = max(refillDecay*t.starts.refillCount, refillShare*float64(t.starts.grants.Len()))
+	t.starts.addRequestDelayLocked(max(cpuDelay, turnDelay, readDelay, ingressDelay))
 	t.starts.ramp.AddSample(max(cpuDelay, turnDelay, readDelay))
 	t.starts.peakDelay = min(max(time.Duration(peakDecay*float64(t.starts.peakDelay)), cpuDelay, turnDelay), 2*maxPeakDelay)
 	rate := t.starts.ramp.ComputeRate(t.starts.grants.Len())
@@ -244,10 +268,13 @@ func (t *Table) AddDelaySample(cpuDelay, readDelay time.Duration) {
 		if len(t.starts.suspensionExpiries) == 0 {
 			growthRate = min(growthRate, max(maxGrowthRate*(1-float64(t.starts.peakDelay)/float64(maxPeakDelay)), minNewcomerRate))
 		}
+		growthRate = max(growthRate, idleGrowthRate*(1-t.starts.requestDelay.Mean/idleDelay.Seconds()))
 		rate = min(rate, growthRate*float64(max(t.starts.grants.Len(), minScaledCount)))
 	}
 	added := rate * ramp.UpdateInterval.Seconds()
 	t.starts.credit = min(t.starts.credit+added, math.Ceil(2*added))
+	t.starts.passCount = 0
+	t.starts.passLimit = t.starts.credit + max(max(t.starts.refillCount, ramp.MinSessionCount)-float64(t.starts.grants.Len()), 0)
 }
 
 // GetStartRate returns the sessions per second that the gateway can start, or +Inf.
@@ -312,7 +339,7 @@ func (t *Table) ScheduleRetry(name string) time.Duration {
 	t.starts.mutex.Lock()
 	defer t.starts.mutex.Unlock()
 	nameHash := maphash.String(t.seed, name)
-	if t.starts.grantCounts[nameHash] > 0 || t.starts.hasCapacityLocked(nameHash) {
+	if t.starts.grantCounts[nameHash] > 0 || t.starts.takePassLocked(nameHash) {
 		return 0
 	}
 	return t.starts.scheduleOwnRetryLocked(time.Since(t.createdAt), nameHash, t.starts.findStartLimit())
