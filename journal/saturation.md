@@ -218,6 +218,40 @@ The share is over the best rate at 1x of all rounds. The capacity of ff5e751 was
 segments is worse, with 48,000 timeouts. The probable cause is the yield: once the queue behind it is as long as the clients' timeout, each
 connection is closed soon after its setup and replaced, and the full queue also blocks the filters. Not tried: opening the newest connection first.
 
+## The idle time after a surge
+
+`playhead-bench load` played `scatter` for 45 s against a gateway pinned to one core of a shared 32-core AMD EPYC virtual machine, whose host took up to 13% of the time.
+The cluster had `--encoder fake --fake-cost 20us --fake-segment-bytes 4096 --stores 1 --workers 2 --worker-slots 4 --background-bytes-per-second 100000` on three cores,
+and the generator had two. The core carries 3,300 to 4,500 viewers, by the minute.
+
+**Wrong guess: refusals or abandoned work take the CPU time.** With 15,000 viewers the gateway was 51 to 64% busy for the first 25 s, and no request timed out. The first queue
+had stopped the starts at about 800 sessions, and 5% a second then needs 30 s. At the end, the filters took 4% of the samples, collections 5 to 8%, and the growth of stacks 3%.
+
+| 15,000 viewers, one run each | Segments/s after 20 s | Finding |
+|---|---|---|
+| Up to 30% a second below a mean delay of 30 ms, reduced by the peak of the delay | 1,672 | 30 to 50% of the connections had no request yet at the filter, and went to net/http |
+| And `TCP_DEFER_ACCEPT`, and a handler that grows its stack in one step | 1,875 | None had. The first peak stopped the growth for 6 s |
+| **The same below 20 ms, without the peak** | 2,222 | |
+| 20% below a mean of 40 ms over 2 s, without that stack | 2,080 | Stacks took 3.2 instead of 2.1% of the samples, which does not pay for the trick |
+
+The chosen code also passes only as many new sessions as the credit covers. That was not measured alone. The process's CPU time would be a more direct signal than
+the delay, but looks idle under a quota or a host's steal. Three rounds, in which the builds alternated:
+
+| Build | Period | 5,000 viewers, segments/s | 15,000 | Share, % |
+|---|---|---|---|---|
+| Before | All 45 s | 2,047, 2,316, 2,467 | 1,245, 1,550, 1,944 | 61, 67, 79 |
+| | After 20 s | 2,059, 1,858, 2,354 | 1,403, 1,808, 2,206 | 68, 97, 94 |
+| After | All 45 s | 2,115, 2,309, 2,739 | 1,776, 1,986, 2,212 | **84, 86, 81** |
+| | After 20 s | 1,852, 2,180, 2,592 | 2,006, 2,141, 2,509 | 108, 98, 97 |
+
+The waits for reads and links were added to the signal after these rounds. The first 15 s still miss the aim: the gateway refuses 1,300 to 2,200 statements a second, and waits about 4 s for
+the first queue's delay to decay. In both builds, 5,000 viewers at times lose half of the delivery for 5 s. Statements need no turn, so they keep their rate while segments queue and clients open thousands of connections.
+
+**A saturated worker keeps its throughput.** One core delivered 7.4 GB of originals to 500 viewers in 60 s, and 8.1 GB to 1,500, at 6.8 and 6.5 ms for each MB. Rebuffering was 0.002% in both.
+
+**Memory.** By default the cache grows to a quarter of the machine's memory, which looks like a leak. With `--cache-bytes 32000000`, 5,000 viewers kept a saturated gateway at 270 to 320 MB for 95 s.
+One such episode then raised it to 478 MB and 8,700 goroutines, which fell to 321 MB and 3,600 by 200 s. 10 s after the load it had 82 goroutines and 18 descriptors. Its live heap was then 63 MB, half of it the cache.
+
 ## Open
 
 - On a gateway, the starts of the admitted sessions and the refusals compete for the first 20 s, and the limit is still found by overshooting it.
