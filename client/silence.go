@@ -52,7 +52,7 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return r.ReadCloser.Read(buffer)
 }
 
-// detectSilence watches the call to the last of calledIndexes until ctx ends. It keeps the call if the other gateways are as slow.
+// detectSilence watches the call to the last of calledIndexes until ctx ends. It keeps the call if the others are as slow.
 func (c *Client) detectSilence(
 	ctx context.Context, cancel context.CancelCauseFunc, gateways []gateway, calledIndexes []int, hasProgress *atomic.Bool,
 ) {
@@ -79,7 +79,7 @@ var (
 	errNoReadyGateway = errors.New("no other gateway is ready")
 )
 
-// compareGateways returns one of candidates that is ready, if target has not answered a health check by the end of the grace period.
+// compareGateways returns one of candidates that is ready, unless target answers a health check within the grace period.
 func (c *Client) compareGateways(
 	ctx context.Context, gateways []gateway, target gateway, candidates []int, mayBeDraining bool,
 ) (other int, err error) {

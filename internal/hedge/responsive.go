@@ -13,7 +13,9 @@ const (
 
 // FindResponsive returns the first of candidates to pass check. It starts one check for each checkInterval, in the order
 // of candidates. isFound is false if all have failed, or if ctx is done. A check must end once ctx is done.
-func FindResponsive(ctx context.Context, candidates []int, check func(ctx context.Context, index int) error) (index int, isFound bool) {
+func FindResponsive(
+	ctx context.Context, candidates []int, check func(ctx context.Context, index int) error,
+) (index int, isFound bool) {
 	results, nextCheck := make(chan int, len(candidates)), time.After(0)
 	for openCount := 0; ctx.Err() == nil && openCount+len(candidates) > 0; {
 		dueCheck := nextCheck

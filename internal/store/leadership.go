@@ -38,7 +38,9 @@ type starvationTracker struct {
 }
 
 // findSuccessors returns the nodes to which own should hand over, if any. elapsed is the time since the last call.
-func (t *starvationTracker) findSuccessors(own *storepb.NodeState, members []transport.Member, elapsed time.Duration) model.NodeSet {
+func (t *starvationTracker) findSuccessors(
+	own *storepb.NodeState, members []transport.Member, elapsed time.Duration,
+) model.NodeSet {
 	var timerDelays, proposalAges []float32
 	for _, member := range members {
 		if state := member.GetReachableState(); state != nil && state.Id != own.Id && state.WaitingFor == "" {

@@ -52,7 +52,8 @@ func (l *digestLoad) measurePhase(name string, duration time.Duration) time.Dura
 		sorted = append(sorted, step[:]...)
 	}
 	slices.Sort(sorted)
-	l.t.Logf("%s: p50 %v, p90 %v, p99 %v, max %v", name, sorted[len(sorted)/2], sorted[len(sorted)*9/10], sorted[len(sorted)*99/100], slices.Max(sorted))
+	l.t.Logf("%s: p50 %v, p90 %v, p99 %v, max %v",
+		name, sorted[len(sorted)/2], sorted[len(sorted)*9/10], sorted[len(sorted)*99/100], slices.Max(sorted))
 	return slices.Max(sorted)
 }
 

@@ -70,6 +70,7 @@ func BenchmarkDigests(b *testing.B) {
 				go stopHalfOfTheTime(b.Context(), processes[0])
 				measurePhase("onset", *phaseDuration)
 				measurePhase("slow", *phaseDuration)
+				b.Logf("the slow node leads: %t", c.listLeaderFirst()[0] == processes[0])
 				return
 			}
 			for _, step := range []struct {
@@ -104,5 +105,6 @@ func stopHalfOfTheTime(ctx context.Context, process *os.Process) {
 func describeLatencies(latencies []time.Duration) string {
 	slices.Sort(latencies)
 	getPercentile := func(percent int) float64 { return 1000 * latencies[(len(latencies)-1)*percent/100].Seconds() }
-	return fmt.Sprintf("p50 %.1f, p90 %.1f, p99 %.1f, max %.0f ms", getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100))
+	return fmt.Sprintf("p50 %.1f, p90 %.1f, p99 %.1f, max %.0f ms",
+		getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100))
 }

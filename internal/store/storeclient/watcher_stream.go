@@ -24,6 +24,8 @@ const (
 	// paused, partitioned from this client, partitioned from the leader, or slow.
 	lagCheckInterval = 50 * time.Millisecond
 	lagCheckCount    = 6
+	// longLagCheckCount bounds the lag behind any node, in case most of them cannot apply.
+	longLagCheckCount = 40
 	// silentCheckCount ends a silent stream when no commits reveal its lag.
 	silentCheckCount = 10
 	failoverDelay    = 10 * time.Millisecond
@@ -136,31 +138,30 @@ func (w *Watcher) waitUntilCaughtUp(ctx context.Context, member transport.Member
 	}); err != nil {
 		return err
 	}
-	requiredIndex := w.findHighestAppliedIndex()
+	requiredIndex := findHighestAppliedIndex(w.client.pool.GetMembers())
 	return wait.NewBackoff(time.Millisecond, failoverDelay).Retry(ctx, func() bool {
 		return max(reportedIndex.Load(), member.GetState().GetAppliedIndex()) >= requiredIndex
 	})
 }
 
-func (w *Watcher) findHighestAppliedIndex() (highestIndex uint64) {
-	for _, member := range w.client.pool.GetMembers() {
+func findHighestAppliedIndex(members []transport.Member) (highestIndex uint64) {
+	for _, member := range members {
 		highestIndex = max(highestIndex, member.GetReachableState().GetAppliedIndex())
 	}
 	return highestIndex
 }
 
-// findMedianAppliedIndex returns the index that half of the nodes that can commit have applied, or else the highest of
+// findMedianAppliedIndex returns the index that half of the current nodes have applied, or else the highest of
 // any node. If all followers are behind their leader, a move would gain nothing, and would cost a snapshot of every title.
-func findMedianAppliedIndex(members []transport.Member) (highestIndex uint64) {
+func findMedianAppliedIndex(members []transport.Member) uint64 {
 	var indexes []uint64
 	for _, member := range members {
-		state := member.GetReachableState()
-		if highestIndex = max(highestIndex, state.GetAppliedIndex()); state != nil && state.WaitingFor == "" {
+		if state := member.GetReachableState(); state != nil && state.WaitingFor == "" && !state.IsLagging {
 			indexes = append(indexes, state.AppliedIndex)
 		}
 	}
 	if slices.Sort(indexes); len(indexes) == 0 {
-		return highestIndex
+		return findHighestAppliedIndex(members)
 	}
 	return indexes[len(indexes)/2]
 }
@@ -184,8 +185,8 @@ func (c *Client) SetOwnDelay(delay time.Duration) { c.ownDelay.Store(int64(min(d
 
 // monitorNode returns an error once member lags, its stream is silent, or the pool no longer uses it.
 func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idleCheckCount *atomic.Int32) error {
-	var medianIndexes [lagCheckCount]uint64
-	for check := 0; ; check++ {
+	var history appliedHistory
+	for {
 		if err := wait.Sleep(ctx, max(lagCheckInterval, time.Duration(w.client.ownDelay.Load()))); err != nil {
 			return err
 		}
@@ -195,11 +196,27 @@ func (w *Watcher) monitorNode(ctx context.Context, member transport.Member, idle
 		if current, _ := w.client.pool.FindMember(member.ID); current.Connection != member.Connection {
 			return errors.New("the node is no longer a member, or has missed a restore")
 		}
-		medianIndex := &medianIndexes[check%lagCheckCount]
-		if appliedIndex := member.GetState().GetAppliedIndex(); appliedIndex < *medianIndex {
-			return fmt.Errorf("applied index is %d, and half of the nodes were at %d %v ago",
-				appliedIndex, *medianIndex, lagCheckCount*lagCheckInterval)
+		if err := history.checkMember(member, w.client.pool.GetMembers()); err != nil {
+			return err
 		}
-		*medianIndex = max(*medianIndex, findMedianAppliedIndex(w.client.pool.GetMembers()))
 	}
+}
+
+// appliedHistory holds the applied indexes of the store at the latest checks.
+type appliedHistory struct {
+	checkCount     int
+	medianIndexes  [lagCheckCount]uint64
+	highestIndexes [longLagCheckCount]uint64
+}
+
+// checkMember returns an error if member lags. It is called once in each lagCheckInterval.
+func (h *appliedHistory) checkMember(member transport.Member, members []transport.Member) error {
+	medianIndex, highestIndex := &h.medianIndexes[h.checkCount%lagCheckCount], &h.highestIndexes[h.checkCount%longLagCheckCount]
+	if appliedIndex := member.GetState().GetAppliedIndex(); appliedIndex < max(*medianIndex, *highestIndex) {
+		return fmt.Errorf("applied index is %d; half of the nodes were at %d %v ago, and one was at %d %v ago",
+			appliedIndex, *medianIndex, lagCheckCount*lagCheckInterval, *highestIndex, longLagCheckCount*lagCheckInterval)
+	}
+	*medianIndex, *highestIndex = findMedianAppliedIndex(members), findHighestAppliedIndex(members)
+	h.checkCount++
+	return nil
 }

@@ -21,10 +21,23 @@ func TestWatchesMoveToAllNodesThatDoNotLag(t *testing.T) {
 	require.Equal(t, []model.NodeID{2, 4}, selected.ListIDs())
 }
 
-func TestWatchMustKeepUpOnlyWithHalfOfTheNodesThatCanCommit(t *testing.T) {
-	leader, follower := &storepb.NodeState{AppliedIndex: 90}, &storepb.NodeState{AppliedIndex: 50}
-	isolated := &storepb.NodeState{AppliedIndex: 10, WaitingFor: "electing a leader"}
-	require.EqualValues(t, 50, findMedianAppliedIndex(transporttest.NewMembers(t, leader, follower, follower)))
-	require.EqualValues(t, 90, findMedianAppliedIndex(transporttest.NewMembers(t, leader, isolated, isolated)))
-	require.EqualValues(t, 10, findMedianAppliedIndex(transporttest.NewMembers(t, isolated)))
+func TestWatchLeavesAFollowerSoonOnlyIfHalfOfTheCurrentNodesAreAhead(t *testing.T) {
+	const leaderIndex, followerIndex = 90, 50
+	for name, test := range map[string]struct {
+		third              *storepb.NodeState
+		expectedCheckCount int
+	}{
+		"current":   {&storepb.NodeState{AppliedIndex: leaderIndex}, lagCheckCount},
+		"isolated":  {&storepb.NodeState{WaitingFor: "electing a leader"}, lagCheckCount},
+		"lagging":   {&storepb.NodeState{IsLagging: true}, lagCheckCount},
+		"as behind": {&storepb.NodeState{AppliedIndex: followerIndex}, longLagCheckCount},
+	} {
+		members := transporttest.NewMembers(t,
+			&storepb.NodeState{AppliedIndex: leaderIndex}, &storepb.NodeState{AppliedIndex: followerIndex}, test.third)
+		var history appliedHistory
+		for range test.expectedCheckCount {
+			require.NoError(t, history.checkMember(members[1], members), name)
+		}
+		require.Error(t, history.checkMember(members[1], members), name)
+	}
 }

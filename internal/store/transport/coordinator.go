@@ -51,7 +51,7 @@ func (v *View) keepsCoordinator(node model.NodeID, isWrite bool) bool {
 }
 
 // CallCoordinator sends a request to the first of listCandidates that can commit, and returns its response, or nil if
-// ctx ends first or newRequest returns nil. It moves to another node when that one fails, lags or is left out, not if all are slow.
+// ctx ends first or newRequest returns nil. It moves to another node when that one fails, lags or is left out.
 //
 // Nodes report a new leader one after another. So the success of an earlier node still counts,
 // and a request without data is also sent to a better candidate that becomes writable.
