@@ -171,8 +171,9 @@ func (l *Log) Entries(startIndex, endIndex, maxBytes uint64) (entries []*raftpb.
 // between its commits, and a search for each would cost far more than one iterator.
 type entryReader struct {
 	*Log
-	// iterator is nil until an entry is not in the tail.
-	iterator *pebble.Iterator
+	// iterator is nil until storedCount, the number of reads outside the tail, exceeds 1.
+	iterator    *pebble.Iterator
+	storedCount int
 }
 
 func (r *entryReader) readEntry(logIndex uint64) (*raftpb.Entry, error) {
@@ -193,27 +194,30 @@ func (r *entryReader) readEntry(logIndex uint64) (*raftpb.Entry, error) {
 	return entry, nil
 }
 
-func (r *entryReader) readStoredEntry(key []byte) (_ *raftpb.Entry, err error) {
+// readStoredEntry falls back to a search, because an iterator also fails on an unreadable table that the entry is not in.
+func (r *entryReader) readStoredEntry(key []byte) (*raftpb.Entry, error) {
 	if r.iterator != nil {
 		r.iterator.Next()
-	} else if r.iterator, err = r.db.NewIter(nil); err != nil {
-		return nil, err
-	} else {
-		r.iterator.SeekGE(key)
+	} else if r.storedCount++; r.storedCount > 1 {
+		if r.iterator, _ = r.db.NewIter(nil); r.iterator != nil {
+			r.iterator.SeekGE(key)
+		}
 	}
-	if !r.iterator.Valid() || !bytes.Equal(r.iterator.Key(), key) {
-		return nil, cmp.Or(r.iterator.Error(), pebble.ErrNotFound)
+	if r.iterator != nil && r.iterator.Valid() && bytes.Equal(r.iterator.Key(), key) {
+		if encoded, err := r.iterator.ValueAndErr(); err == nil {
+			return DecodeEntry(encoded)
+		}
 	}
-	encoded, err := r.iterator.ValueAndErr()
-	if err != nil {
-		return nil, err
+	entry, isFound, err := database.Get(r.db, key, DecodeEntry)
+	if !isFound {
+		return nil, cmp.Or(err, pebble.ErrNotFound)
 	}
-	return DecodeEntry(encoded)
+	return entry, nil
 }
 
 func (r *entryReader) close() {
 	if r.iterator != nil {
-		_ = r.iterator.Close() // It repeats the error of a read.
+		_ = r.iterator.Close() // The search after a failed read has reported its own error.
 	}
 }
 
