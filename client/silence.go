@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/dimora/playhead/internal/hedge"
 	"github.com/dimora/playhead/internal/wait"
 )
@@ -52,23 +54,39 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return r.ReadCloser.Read(buffer)
 }
 
+// comparisons lets the concurrent calls of a client share their health checks, which would multiply a slow gateway's load.
+var comparisons singleflight.Group
+
 // detectSilence watches the call to the last of calledIndexes until ctx ends. It keeps the call if the others are as slow.
 func (c *Client) detectSilence(
 	ctx context.Context, cancel context.CancelCauseFunc, gateways []gateway, calledIndexes []int, hasProgress *atomic.Bool,
 ) {
 	target, earlierIndexes := gateways[calledIndexes[len(calledIndexes)-1]], calledIndexes[:len(calledIndexes)-1]
-	for answeredAt, delay := time.Now(), firstCheckDelay; wait.Sleep(ctx, delay) == nil; delay = healthCheckInterval {
+	for answeredAt, delay := time.Now(), firstCheckDelay; wait.Sleep(ctx, delay) == nil; {
 		if hasProgress.Swap(false) {
-			answeredAt = time.Now()
+			answeredAt, delay = time.Now(), healthCheckInterval
 			continue
 		}
 		mayBeDraining := time.Since(answeredAt) < healthCheckInterval+maxDrainDuration
-		candidates := slices.Concat(c.listUncalledGateways(len(gateways), calledIndexes), earlierIndexes)
-		other, err := c.compareGateways(ctx, gateways, target, candidates, mayBeDraining)
-		if errors.Is(err, errAnswered) || hasProgress.Load() {
-			answeredAt = time.Now()
-		} else if err == nil {
-			cancel(silentGatewayError{baseURL: target.baseURL, responsiveIndex: other})
+		key := fmt.Sprintf("%p %v %v %t", c, target, calledIndexes, mayBeDraining)
+		results := comparisons.DoChan(key, func() (any, error) {
+			// The end of one call cancels no check: others wait for it, and a cancellation would close its connection.
+			ctx := context.WithoutCancel(ctx)
+			candidates := slices.Concat(c.listUncalledGateways(len(gateways), calledIndexes), earlierIndexes)
+			other, err := c.compareGateways(ctx, gateways, target, candidates, mayBeDraining)
+			if err != nil {
+				time.Sleep(healthCheckInterval)
+			}
+			return other, err
+		})
+		select {
+		case result := <-results:
+			if delay = 0; errors.Is(result.Err, errAnswered) || hasProgress.Load() {
+				answeredAt = time.Now().Add(-healthCheckInterval)
+			} else if result.Err == nil {
+				cancel(silentGatewayError{baseURL: target.baseURL, responsiveIndex: result.Val.(int)})
+			}
+		case <-ctx.Done():
 		}
 	}
 }

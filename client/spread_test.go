@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,7 @@ func callFromGateway0(t *testing.T, transport fleetTransport, gatewayCount, view
 		time.Sleep(time.Millisecond)
 	}
 	calls.Wait()
+	time.Sleep(time.Minute) // The last health checks outlast their calls.
 	slices.Sort(durations)
 	return viewerCounts, durations
 }
@@ -106,4 +108,28 @@ func TestAPauseOfAllGatewaysMovesNobody(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestConcurrentCallsToASlowGatewayShareTheirHealthChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, latency = 12, 8 * time.Second
+		var requestCount atomic.Int32
+		api := &Client{BaseURL: "http://0", FallbackURLs: []string{"http://1"}, HTTPClient: &http.Client{
+			Transport: fleetTransport(func(int) (time.Duration, bool) {
+				requestCount.Add(1)
+				return latency, false
+			}),
+		}}
+		var calls sync.WaitGroup
+		for range callCount {
+			calls.Go(func() {
+				_, err := api.GetTitle(t.Context(), "film")
+				assert.NoError(t, err)
+			})
+			time.Sleep(30 * time.Millisecond)
+		}
+		calls.Wait()
+		time.Sleep(time.Minute)
+		require.Less(t, int(requestCount.Load())-callCount, int(latency/healthCheckInterval))
+	})
 }

@@ -46,6 +46,7 @@ func TestClientLeavesAnUnreachableGatewayAndWaitsForADrainingOne(t *testing.T) {
 		{failedHostTransport{syscall.ECONNREFUSED, 4500 * time.Millisecond}, "first", 5 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // The last health checks outlast their call.
 			api := &Client{
 				BaseURL: "http://first", FallbackURLs: []string{"http://second"},
 				HTTPClient: &http.Client{Transport: test.failedHostTransport},

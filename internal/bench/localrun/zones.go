@@ -57,8 +57,8 @@ func RunZones(ctx context.Context, config Config, toolCores string, arguments []
 		return err
 	}
 	command := exec.CommandContext(ctx, "unshare", append([]string{
-		"--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child", "sh", "-c", zonesScript, "zones", fmt.Sprint(countGenerators(config)),
-		"taskset", "--cpu-list", toolCores, executable,
+		"--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child", "sh", "-c", zonesScript, "zones",
+		fmt.Sprint(countGenerators(config)), "taskset", "--cpu-list", toolCores, executable,
 	}, arguments...)...)
 	command.Stdout, command.Stderr = output, log
 	if err := command.Run(); err != nil {
