@@ -200,6 +200,45 @@ What remains with digests and VAES, in percent of each role's samples at 90 view
 The kernel zeroes each page of a socket buffer before it copies into it, which is a third to a half of a write. Rejected on paper: `splice` and `sendfile` avoid both, but
 the kernel then refers to a buffer until the peer has acknowledged it, and a recycled one would send another title's bytes.
 
+## At 1.5 Mbit/s
+
+Most costs are those of a request or a GOP, so a lower bit rate costs more for each MB. The clip has 4 s GOPs and 128 kbit/s of AAC. On a shared AMD EPYC VM, where SHA-256 takes 0.7 ms for each MB,
+`playhead-bench originals --viewers 450 --seconds 40 --title-duration 15m --cores worker=1,gateway=1,store=2,tools=2 -- --original-digest-only` took 7.1 ms on the worker and 3.4 on the gateway,
+under `perf`, after the changes below.
+
+| Change | Alone |
+|---|---|
+| A table for each AAC codebook skips up to seven codewords, and the list of sections is no allocation | 0.79 to 0.43 s in a microbenchmark, but only 11.3 to 8.5% of the worker's samples. 11 instead of 10 bits gained nothing |
+| The CABAC interval stays in registers, and needs no scaling | 0.93 to 0.79 s; 12.7 to 11.1%. Less without inlining, and the same with a branch on the bin. Mispredictions probably take the rest |
+| Adjacent packets take one read | The reads of audio, 2.0 to 1.3% |
+| The first attempt of a hedged call, a single range and a chunk with cached digests need no goroutine. The columns of a bundle reuse their memory | Not separated. With the sections, 46% less garbage (computed from a profile); marking 1.2 to 0.8% |
+
+Both parsers gave the results of their predecessors on 465,000 damaged frames. The two profiles are from different machines.
+
+Together they gain 2 to 5%. The builds ran at the same time on three cores each, with 300 viewers and without `perf`. In the third pair the host was busier, and both had late waits.
+
+| Build | Worker, ms for each MB | Gateway | Sum | Late waits |
+|---|---|---|---|---|
+| 6c5b80c0 | 7.30, 7.46, 8.61 | 3.22, 3.28, 4.20 | 10.5, 10.7, 12.8 | 0, 0, 108 |
+| These changes, and the first tiers of remuxes | 6.87, 7.20, 8.04 | 3.16, 3.31, 4.25 | 10.0, 10.5, 12.3 | 0, 0, 241 |
+
+**6 ms is out of reach at this bit rate on such a core.** What remains, in ms for each MB:
+
+| Cost | Worker | Gateway |
+|---|---|---|
+| SHA-256, the passes of AES-GCM, the copies of sockets, the copy of packets and the search for zeros | 2.5 | 1.0 |
+| The checks of macroblocks, slice headers and AAC frames | 1.5 | |
+| Index pages | 0.4 | |
+| The S3 client | 0.5 | |
+| The scheduler, the monitor thread and stacks | 0.3 | 0.5 |
+| Statements, net/http, commits and the rest, with no item above 0.3 | 1.9 | 1.9 |
+
+Not built:
+
+- The checks in the index pass. They would leave the remux, which gains 1.4 ms, but would more than double the cost of indexing, also for the GOPs that nobody plays.
+- No check of macroblocks for an indexed title, which gains 0.8 ms. The pass knows the parameter sets in packets, but not a splice that lacks them, which would then be copied.
+- Profile-guided optimization, which compiles every dependency a second time. Its gain was not measured.
+
 ## A cached response of 4 KiB
 
 97a6821 and this code shared one core, each under `wrk -t1 -c128` with 10,000 sessions, in rounds of 4 s. For the first 24 s all sessions are recent, and queue for a turn.

@@ -244,7 +244,10 @@ the delay, but looks idle under a quota or a host's steal. Three rounds, in whic
 | After | All 45 s | 2,115, 2,309, 2,739 | 1,776, 1,986, 2,212 | **84, 86, 81** |
 | | After 20 s | 1,852, 2,180, 2,592 | 2,006, 2,141, 2,509 | 108, 98, 97 |
 
-The waits for reads and links were added to the signal after these rounds. The first 15 s still miss the aim: the gateway refuses 1,300 to 2,200 statements a second, and waits about 4 s for
+The waits for reads and links were added to the signal after these rounds. One later pair, whose newer build also had other changes, gave 15,000 viewers 1,786 against 1,094 segments a second,
+with 0.003% of rebuffering against none. 6,000 stock players with CMCD keep the core busy either way: 3,095 against 3,177 after 20 s, with 0.08 against 2.2%.
+
+The first 15 s still miss the aim: the gateway refuses 1,300 to 2,200 statements a second, and waits about 4 s for
 the first queue's delay to decay. In both builds, 5,000 viewers at times lose half of the delivery for 5 s. Statements need no turn, so they keep their rate while segments queue and clients open thousands of connections.
 
 **A saturated worker keeps its throughput.** One core delivered 7.4 GB of originals to 500 viewers in 60 s, and 8.1 GB to 1,500, at 6.8 and 6.5 ms for each MB. Rebuffering was 0.002% in both.
