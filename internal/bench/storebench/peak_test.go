@@ -28,64 +28,66 @@ var (
 // BenchmarkDigests commits digest records as the workers of the peak do. One operation in
 // readInterval reads an index page instead. Each phase logs the latencies of both.
 func BenchmarkDigests(b *testing.B) {
-	const pageCount, readInterval = 2000, 5
 	for _, scenario := range []string{"slow-follower", "slow-leader", "zone", "zone-with-leader"} {
-		b.Run(scenario, func(b *testing.B) {
-			c, record, page := startCluster(b), newPayload(96), newPayload(smallSize)
-			clients := make([]*admin.Client, *workerCount)
-			for offset := range clients {
-				clients[offset] = c.newClient()
-			}
-			runConcurrently(b, pageCount, 32, func(number int) error { return page.publishObject(b.Context(), clients[0], number) })
-			// Each title in play has a commit every 2 s.
-			firstNumber, playedCount := 0, min(2**digestRate, titleCount)
-			measurePhase := func(name string, duration time.Duration) {
-				perSecond := *digestRate * readInterval / (readInterval - 1)
-				latencies := runAtRate(b, int(duration.Seconds())*perSecond, perSecond, func(number int) error {
-					worker := clients[rand.IntN(len(clients))]
-					if number%readInterval == 0 {
-						return page.getObject(b.Context(), worker, rand.IntN(pageCount))
-					}
-					number += firstNumber
-					return record.publishObject(b.Context(), worker, (1+number/playedCount)*titleCount+number%playedCount)
-				})
-				firstNumber += len(latencies)
-				var reads, commits []time.Duration
-				for group := range slices.Chunk(latencies, readInterval) {
-					reads, commits = append(reads, group[0]), append(commits, group[1:]...)
-				}
-				b.Logf("%s: commits %s; reads %s", name, describeLatencies(commits), describeLatencies(reads))
-			}
-			measurePhase("warm-up", *phaseDuration/2)
-			startSeconds := c.sumMetric("process_cpu_seconds_total")
-			measurePhase("healthy", *phaseDuration)
-			commitCount := phaseDuration.Seconds() * float64(*digestRate)
-			b.ReportMetric(1e6*(c.sumMetric("process_cpu_seconds_total")-startSeconds)/commitCount, "cpu-us/commit")
-			b.ReportMetric(0, "ns/op")
-			processes := c.listLeaderFirst()
-			if scenario == "slow-follower" || scenario == "zone" {
-				processes = processes[1:]
-			}
-			if scenario == "slow-follower" || scenario == "slow-leader" {
-				go stopHalfOfTheTime(b.Context(), processes[0])
-				measurePhase("onset", *phaseDuration)
-				measurePhase("slow", *phaseDuration)
-				b.Logf("the slow node leads: %t", c.listLeaderFirst()[0] == processes[0])
-				return
-			}
-			for _, step := range []struct {
-				name     string
-				signal   syscall.Signal
-				duration time.Duration
-			}{{"paused", syscall.SIGSTOP, *pauseDuration}, {"returned", syscall.SIGCONT, *phaseDuration}} {
-				for _, process := range processes[:*nodeCount/3] {
-					require.NoError(b, process.Signal(step.signal))
-				}
-				measurePhase(step.name, step.duration)
-			}
-			measurePhase("later", *phaseDuration)
-		})
+		b.Run(scenario, func(b *testing.B) { runDigestScenario(b, scenario) })
 	}
+}
+
+func runDigestScenario(b *testing.B, scenario string) {
+	const pageCount, readInterval = 2000, 5
+	c, record, page := startCluster(b), newPayload(96), newPayload(smallSize)
+	clients := make([]*admin.Client, *workerCount)
+	for offset := range clients {
+		clients[offset] = c.newClient()
+	}
+	runConcurrently(b, pageCount, 32, func(number int) error { return page.publishObject(b.Context(), clients[0], number) })
+	// Each title in play has a commit every 2 s.
+	firstNumber, playedCount := 0, min(2**digestRate, titleCount)
+	measurePhase := func(name string, duration time.Duration) {
+		perSecond := *digestRate * readInterval / (readInterval - 1)
+		latencies := runAtRate(b, int(duration.Seconds())*perSecond, perSecond, func(number int) error {
+			worker := clients[rand.IntN(len(clients))]
+			if number%readInterval == 0 {
+				return page.getObject(b.Context(), worker, rand.IntN(pageCount))
+			}
+			number += firstNumber
+			return record.publishObject(b.Context(), worker, (1+number/playedCount)*titleCount+number%playedCount)
+		})
+		firstNumber += len(latencies)
+		var reads, commits []time.Duration
+		for group := range slices.Chunk(latencies, readInterval) {
+			reads, commits = append(reads, group[0]), append(commits, group[1:]...)
+		}
+		b.Logf("%s: commits %s; reads %s", name, describeLatencies(commits), describeLatencies(reads))
+	}
+	measurePhase("warm-up", *phaseDuration/2)
+	startSeconds := c.sumMetric("process_cpu_seconds_total")
+	measurePhase("healthy", *phaseDuration)
+	commitCount := phaseDuration.Seconds() * float64(*digestRate)
+	b.ReportMetric(1e6*(c.sumMetric("process_cpu_seconds_total")-startSeconds)/commitCount, "cpu-us/commit")
+	b.ReportMetric(0, "ns/op")
+	processes := c.listLeaderFirst()
+	if scenario == "slow-follower" || scenario == "zone" {
+		processes = processes[1:]
+	}
+	if scenario == "slow-follower" || scenario == "slow-leader" {
+		go stopHalfOfTheTime(b.Context(), processes[0])
+		measurePhase("onset", *phaseDuration)
+		measurePhase("slow", *phaseDuration)
+		b.Logf("the slow node leads: %t", c.listLeaderFirst()[0] == processes[0])
+		return
+	}
+	for _, step := range []struct {
+		name     string
+		signal   syscall.Signal
+		duration time.Duration
+	}{{"paused", syscall.SIGSTOP, *pauseDuration}, {"returned", syscall.SIGCONT, *phaseDuration}} {
+		for _, process := range processes[:*nodeCount/3] {
+			require.NoError(b, process.Signal(step.signal))
+		}
+		measurePhase(step.name, step.duration)
+	}
+	measurePhase("later", *phaseDuration)
 }
 
 // listLeaderFirst returns the processes in the order of their IDs, starting at the leader.
