@@ -5,7 +5,8 @@
 and then limited the load to 85% of what had simply been offered. Two short delays of the store did that during the arrivals, and its recovery work after a zone's return,
 when the mean call took 0.52 s instead of 0.16 s. The model of `meter_test.go` reproduces both once its viewers leave and are replaced.
 
-## The rule
+## The first rule
+[The second rule](#the-second-rule) has replaced it.
 A lasting wait is a queue, and sets a limit, only with one of these:
 
 | Evidence | Why |
@@ -69,3 +70,68 @@ The count of deferred starts did not name the limit [yet](transfer-window.md), s
 ## A second check of a changed test
 `TestOnlyARepeatedSaturationLeavesALongLimit` had its stall replaced by a real overload. Of ten mutations of the meter, both versions detected seven.
 Only the new one detected a first doubling time of 24 s, and only the old one a long doubling time of 25 s. It now checks the long limit for 10 s more, and detects both.
+
+## The second rule
+The first rule still deferred 51,000 starts in the cut of [run 9](peak.md), and failed three reproductions. Each gateway judged its own 55 calls a second:
+too few to tell a rate from noise, and a share that changes whenever viewers move or a gateway restarts.
+
+### Where the counts are
+| Option | Result |
+|---|---|
+| The scheduler estimates the capacity | Not built. Originals must play without a scheduler, and its restart would lose the estimate |
+| Gateways exchange only their verdicts | Not built. A limit in one gateway's calls is wrong after each move |
+| A scheduler adds up the gateways' counts, and each gateway applies the rule to the sum | Chosen. A move changes no sum. Without a scheduler, a gateway multiplies its own counts |
+
+The scheduler also keeps the latest estimate and the admitted sessions, for a gateway that starts. That gateway waits up to 0.5 s for them before it listens.
+
+### The evidence
+A server that runs at the highest rate of the last 12 s would build a backlog from the starts of that time. **A rise of the latency is a queue if that backlog explains half of it.**
+Under a delay the ends follow the starts, so their highest rate is above the load and there is no backlog. A saturated resource ends at a constant rate, so the backlog is its wait.
+A steady rise over 12 s, a latency over 2 s, and answers after refusals cover what varying rates hide. A wait for the gateway's own CPU or link has a separate limit, so it no longer turns a delay of the store into a queue.
+
+During any other wait, newcomers may raise the starts by a tenth. If the wait is a queue after all, that makes it grow.
+
+Modelled, five seeds, in one process with the counts exchanged each 0.1 s. Starts that waited over 3 s, at a third of the capacity:
+
+| Extra latency | First rule | Second rule |
+|---|---|---|
+| 0.8 s | 54–82 | 0–1 |
+| 1.2 s | 287–414 | 1–4 |
+| 0.8 s, during arrivals | 64–168 | 35–50 |
+| 0.45 ± 0.4 s | 43–191 | 0 |
+| The same, during arrivals | 186–745 | 7–19 |
+| 0.6 s for 4 s of every 20, during arrivals | 32–159 | 30–43 |
+| 0.75 ± 0.2 s, reached in 30 s | 25–84 | 0 |
+| 0.75 s, reached in 4 s | 99–117 | **0–200** |
+| A stall, and half as many calls again at once | 100–171 | 41–**210** |
+
+The longest latency in an overload, in seconds:
+
+| Overload | First rule | Second rule |
+|---|---|---|
+| 1,000 viewers in 27 s, for 440 | 1.7–4.5 | 0.5–0.8 |
+| 15,000 in 60 s, for 7,500, on 30 gateways | 1.2–1.9 | 0.5 |
+| 110 in 3 s, for 38 | 70–103 | 3.8–5.5 |
+| The capacity falls to just below the load | 1.7–2.1 | 1.3–1.4 |
+| Twice the capacity, with 0 to 0.3 s of varying delay | 1.9–3.7 | 2.0–3.9 |
+
+The price: with departures, 79 to 90% of the capacity play in an overload, against 88 to 93%.
+
+### What failed
+| Option | Result |
+|---|---|
+| Only a latency that rises three times | 6 to 8 s in overloads, because the window holds a queue constant |
+| A rise with no fall of the rate, as a surge | Up to 409 late starts for brief delays during arrivals |
+| The backlog, without a restart after a fall of the ends | Up to 212 at 0.8 s during arrivals: the rise came from the step, and the backlog from the arrivals |
+| A higher rate during the drain refutes the limit | Good in the model, and 16% of rebuffering on real processes. **Wrong guess:** that a queue is first in, first out. Reads share a source, so it ended 74 to 87 calls a second while its queue grew, and 100 in the drain |
+| The limit grows until a queue of 0.25 s shows again | 27% on real processes. A start costs only about 4 s of playback, so each probe admitted a fifth more viewers. A rise of 50 ms after a burst now confirms the capacity, and a burst cannot exceed it |
+| Any such rise confirms it | One seed of the stall had 1,380 late starts, because a varying delay kept renewing the limit. The rise must now follow a second without a wait |
+| Only a wait that has ended lets a saturation recur | No gain, and up to 8.7 s in an overload with a varying delay |
+| Refused calls count as 3 s of latency | A throttled source got 156 viewers for 80 |
+
+### Open
+- A delay that rises as steadily as a queue for several seconds still sets a limit, for about 12 s.
+- An overload whose latency also varies by itself can admit too many: one seed of five reached 6 s.
+- A source that refuses reads shows nothing before its limit, and a little burst capacity hides that for 3 s more.
+- A source that queues requests and does not drop cancelled ones collapses under hedges and timeouts, with either rule: 76 and 81 viewers, at a capacity of 80, rebuffered about 80%.
+- `TestASurgeSuspendsNoStartedSession` admits 1,200 sessions for a capacity of 1,000 before its first delay. Only a fixed limit on starts could pass it.

@@ -16,7 +16,7 @@ The 1 s rises to three times the mean latency of answers, so a backend that is s
 | A gateway's cold reads | Title | 256 | 64 | 2,048 |
 | A store node's cold reads | Pack | 128 | 32 | 512 |
 
-The meter of admission leaves out the calls of a title that has had no answer for 3 s. It counts them again while such titles do get answers, which shows throttling.
+The meter of admission leaves out the calls of a title that has had no answer for 3 s. Throttling shows in answers that follow refusals, which [set its limit](delay-or-queue.md#the-second-rule). The table below precedes that.
 
 **Not built.** Cancelling stalled holders would keep memory constant, but repeats the reads of a slow source, which [halved its throughput](bugs/many-stalled-titles-delay-others.md) before.
 A retry pool within the capacity would lower the throughput of such a source too.

@@ -26,6 +26,8 @@ const (
 	maxIdleWait = minQueueRise / 2
 	// A rise of minConfirmingRise after more starts than the capacity confirms it, before newcomers have used the margin.
 	minConfirmingRise = 0.05
+	// idleQueueLength operations wait by chance below the capacity.
+	idleQueueLength = 4
 	// The base latency is the lowest sample of the last one or two basePeriods.
 	basePeriod = 30 * time.Second
 	// targetUtilization allows for seeks, and for the error of the measured capacity.
@@ -112,7 +114,7 @@ func (l *loadLimit) updateCapacity(now time.Duration, latest sample) {
 		l.hasRecurred = isNear && (l.hasRecurred || l.backlog <= maxIdleWait)
 		l.capacity, l.saturatedAt, l.backlog = max(rate, 1), now, wait
 	case l.capacity == 0:
-	case isNear && l.backlog <= maxIdleWait && l.isCapacityConfirmed():
+	case isNear && l.backlog <= maxIdleWait && l.isCapacityConfirmed(now):
 		l.saturatedAt, l.hasRecurred = now, true
 	case l.backlog > maxIdleWait:
 		// Operations that share a resource end late while its queue grows, so its full rate shows only in the drain.
@@ -139,10 +141,13 @@ func (l *loadLimit) isSaturated(isNear bool) bool {
 		computeMean(l.history[historyCount-2:], getRetriedRate) > minRetriedShare*l.computeRate(2)
 }
 
-func (l *loadLimit) isCapacityConfirmed() bool {
+// isCapacityConfirmed reports whether a burst has ended a time without a wait, while the limit still holds the load
+// near the capacity. The variation of a lasting delay confirms nothing.
+func (l *loadLimit) isCapacityConfirmed(now time.Duration) bool {
 	previous, latest := l.history[historyCount-2], l.history[historyCount-1]
-	return latest.latency-previous.latency > minConfirmingRise && max(previous.startRate, latest.startRate) > l.capacity &&
-		latest.endRate < maxRateShare*l.capacity
+	wasIdle := previous.latency-l.getBaseLatency() < minConfirmingRise+idleQueueLength/l.capacity
+	return wasIdle && latest.latency-previous.latency > minConfirmingRise && max(previous.startRate, latest.startRate) > l.capacity &&
+		max(latest.endRate, l.computeMaxLoad(now)) < maxRateShare*l.capacity
 }
 
 // hasQueueGrown reports whether the latency has risen by minRise because more operations started than the resource has ever

@@ -397,6 +397,17 @@ func TestTheMovedViewersOfALostZoneAreNoSurge(t *testing.T) {
 	require.Less(t, result.lateCount, 5, "16 viewers arrive each second")
 }
 
+func TestTheVariationOfALastingDelayRenewsNoLimit(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		// This rise is as steady as that of a queue.
+		delayed := makeDelayedModel(30*time.Second, func(now time.Duration) time.Duration {
+			return min(max(now-55300*time.Millisecond, 0)/5, 750*time.Millisecond)
+		})
+		delayed.seed = seed
+		assert.Less(t, delayed.run(t).lateCount, 250, "17 viewers arrive each second")
+	}
+}
+
 func TestRestartedGatewaysKeepTheLimitOfAnOverload(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		for restartedCount := 1; restartedCount <= 2; restartedCount++ {
