@@ -69,7 +69,7 @@ func (s *server) updateRelayLocked(now time.Duration) {
 	}
 	if now-s.relay.sweptAt >= sessionSweepInterval {
 		s.relay.sweptAt = now
-		maps.DeleteFunc(s.relay.announcedAt, func(_ uint64, announcedAt time.Duration) bool { return now-announcedAt > sessionRetention })
+		maps.DeleteFunc(s.relay.announcedAt, func(_ uint64, latestAt time.Duration) bool { return now-latestAt > sessionRetention })
 	}
 }
 

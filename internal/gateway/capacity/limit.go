@@ -78,7 +78,8 @@ func (l *loadLimit) getEstimate(now time.Duration) demand.CapacityEstimate {
 }
 
 func (l *loadLimit) setEstimate(now time.Duration, estimate demand.CapacityEstimate) {
-	l.capacity, l.saturatedAt, l.hasRecurred, l.meanRate = estimate.Capacity, now-estimate.Age, estimate.HasRecurred, estimate.MeanRate
+	l.capacity, l.saturatedAt = estimate.Capacity, now-estimate.Age
+	l.hasRecurred, l.meanRate = estimate.HasRecurred, estimate.MeanRate
 	l.setFirstLatency(now, estimate.BaseLatency.Seconds())
 }
 
@@ -146,8 +147,8 @@ func (l *loadLimit) isSaturated(isNear bool) bool {
 func (l *loadLimit) isCapacityConfirmed(now time.Duration) bool {
 	previous, latest := l.history[historyCount-2], l.history[historyCount-1]
 	wasIdle := previous.latency-l.getBaseLatency() < minConfirmingRise+idleQueueLength/l.capacity
-	return wasIdle && latest.latency-previous.latency > minConfirmingRise && max(previous.startRate, latest.startRate) > l.capacity &&
-		max(latest.endRate, l.computeMaxLoad(now)) < maxRateShare*l.capacity
+	return wasIdle && latest.latency-previous.latency > minConfirmingRise &&
+		max(previous.startRate, latest.startRate) > l.capacity && max(latest.endRate, l.computeMaxLoad(now)) < maxRateShare*l.capacity
 }
 
 // hasQueueGrown reports whether the latency has risen by minRise because more operations started than the resource has ever
@@ -170,7 +171,7 @@ func (l *loadLimit) hasQueueGrown(minRise float64) bool {
 	return rise > minRise && backlog > minExplainedShare*rise && min(l.computeRate(1), l.computeRate(2)) >= minBusyShare*maxRate
 }
 
-// hasRisenSteadily reports whether the latency has risen from each quarter of the history to the next. A step does so at most twice.
+// hasRisenSteadily reports whether the latency has risen between all quarters of the history. A step does so at most twice.
 func (l *loadLimit) hasRisenSteadily() bool {
 	var means []float64
 	for quarter := range slices.Chunk(l.history[:], historyCount/4) {

@@ -205,7 +205,8 @@ func (m *Meter) advanceLocked() time.Duration {
 func (m *Meter) endSecond(now time.Duration) {
 	own := m.computeUsage()
 	m.ownLimit.addSample(now, sample{startRate: own.StartRate, endRate: own.EndRate, latency: m.ownDelay.Seconds()})
-	if m.pending, m.pendingSeconds = m.pending.AddScaled(m.addPeers(now, own), 1), m.pendingSeconds+1; m.pending.EndRate >= minSampleCount {
+	m.pending, m.pendingSeconds = m.pending.AddScaled(m.addPeers(now, own), 1), m.pendingSeconds+1
+	if m.pending.EndRate >= minSampleCount {
 		mean := demand.Usage{}.AddScaled(m.pending, 1/m.pendingSeconds)
 		m.limit.addSample(now, sample{mean.StartRate, mean.EndRate, mean.RetriedRate, mean.LatencySum / mean.EndRate})
 		m.pending, m.pendingSeconds = demand.Usage{}, 0

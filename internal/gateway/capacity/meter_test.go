@@ -84,6 +84,17 @@ func (m *model) moveViewers(random *rand.Rand, runAfter func(time.Duration, func
 	}
 }
 
+// startModelledOperation returns a function that ends the operation, unless the gateway has restarted.
+func startModelledOperation(meter *Meter) (endOperation func()) {
+	operation := meter.StartOperation()
+	origin := meter.origin
+	return func() {
+		if meter.origin.Equal(origin) {
+			meter.EndOperation(operation, true)
+		}
+	}
+}
+
 func (m *model) replaceGateways(meters []Meter, successors map[*Meter]*Meter) {
 	_, estimate := meters[0].GetUsage()
 	for index := range meters {
@@ -97,7 +108,10 @@ func (m *model) replaceGateways(meters []Meter, successors map[*Meter]*Meter) {
 }
 
 // exchangeUsage gives each meter the usage of the others, as a scheduler does.
-func exchangeUsage(meters []Meter) {
+func exchangeUsage(now time.Duration, meters []Meter) {
+	if now%TickInterval != 0 {
+		return
+	}
 	var total demand.Usage
 	var estimate demand.CapacityEstimate
 	usages := make([]demand.Usage, len(meters))
@@ -125,13 +139,7 @@ func (m *model) run(t *testing.T) *model {
 		runAfter(time.Minute, func() { m.replaceGateways(meters, successors) })
 		startOperation := func(meter *Meter) {
 			meter = cmp.Or(successors[meter], meter)
-			operation := meter.StartOperation()
-			origin := meter.origin
-			runAfter(m.serveOperation(now, random), func() {
-				if meter.origin.Equal(origin) {
-					meter.EndOperation(operation, true)
-				}
-			})
+			runAfter(m.serveOperation(now, random), startModelledOperation(meter))
 		}
 		var play, addViewer func(meter *Meter)
 		play = func(meter *Meter) {
@@ -175,9 +183,7 @@ func (m *model) run(t *testing.T) *model {
 		m.moveViewers(random, runAfter, func(number int) { play(&meters[number%len(meters)]) })
 		runAfter(50*time.Second, func() { m.freeAt = max(m.freeAt, now) + m.pauseDuration })
 		for ; now < 2*time.Minute; now += stepDuration {
-			if now%TickInterval == 0 {
-				exchangeUsage(meters)
-			}
+			exchangeUsage(now, meters)
 			for _, event := range slices.Clone(events[now]) {
 				event()
 			}
@@ -344,7 +350,8 @@ func TestASourceThatBecomesASecondSlowerDefersFewNewcomers(t *testing.T) {
 func TestASurgeAdmitsNoMoreThanASmallCapacity(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		surge := model{
-			viewerCapacity: 38, gatewayCount: 2, viewerCount: 110, arrivalPeriod: 3 * time.Second, latency: 100 * time.Millisecond, seed: seed,
+			viewerCapacity: 38, gatewayCount: 2, viewerCount: 110, arrivalPeriod: 3 * time.Second, latency: 100 * time.Millisecond,
+			seed: seed,
 		}
 		assert.LessOrEqual(t, surge.run(t).playingCount, surge.viewerCapacity)
 	}

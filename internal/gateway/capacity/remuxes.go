@@ -46,13 +46,15 @@ func (r *Remuxes) StartCall(title segment.TitleVersion) (endCall func(CallResult
 		} else if result == Answered {
 			r.addOperation(latency)
 		}
-		if result == Refused {
+		switch result {
+		case Refused:
 			r.refusals.RecordWait(title)
-		} else if result == Answered {
+		case Answered:
 			if r.stalls.RecordAnswer(title, latency); r.refusals.IsMarked(title) {
 				r.refusals.RecordAnswer(title, latency)
 				r.addRetry()
 			}
+		case Abandoned:
 		}
 	}
 }

@@ -184,7 +184,7 @@ func (l *startLimiter) findStartLimit() string {
 	return limitCPU
 }
 
-// scheduleOwnRetryLocked is scheduleRetryLocked for a limit of this gateway. Only those slow its starts and filter its connections.
+// scheduleOwnRetryLocked is scheduleRetryLocked for a limit of this gateway. Only those slow its starts and filter connections.
 func (l *startLimiter) scheduleOwnRetryLocked(now time.Duration, nameHash uint64, limit string) (retryDelay time.Duration) {
 	retryDelay = l.scheduleRetryLocked(now, nameHash, limit)
 	l.ownRetryAt = l.lastRetryAt
