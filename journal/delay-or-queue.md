@@ -135,3 +135,5 @@ The price: with departures, 79 to 90% of the capacity play in an overload, again
 - A source that refuses reads shows nothing before its limit, and a little burst capacity hides that for 3 s more.
 - A source that queues requests and does not drop cancelled ones collapses under hedges and timeouts, with either rule: 76 and 81 viewers, at a capacity of 80, rebuffered about 80%.
 - `TestASurgeSuspendsNoStartedSession` admits 1,200 sessions for a capacity of 1,000 before its first delay. Only a fixed limit on starts could pass it.
+- Arrivals of a tenth of the capacity each second can pass it before the limit is set. One of six runs of the restart scripts admitted 218 viewers instead of about 190, and they rebuffered about 6% after two restarts.
+  Its second queue was found a second late, which is fixed, but that was not repeated on real processes.

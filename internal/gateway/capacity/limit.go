@@ -167,7 +167,9 @@ func (l *loadLimit) hasQueueGrown(minRise float64) bool {
 			firstIndex = index
 		}
 	}
-	rise := l.history[historyCount-1].latency - l.history[firstIndex].latency
+	// Latencies follow the starts by a sample, so the one at firstIndex can still be that of an earlier queue.
+	firstLatency := min(l.history[firstIndex].latency, l.history[min(firstIndex+1, historyCount-1)].latency)
+	rise := l.history[historyCount-1].latency - firstLatency
 	return rise > minRise && backlog > minExplainedShare*rise && min(l.computeRate(1), l.computeRate(2)) >= minBusyShare*maxRate
 }
 

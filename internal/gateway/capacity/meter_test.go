@@ -506,3 +506,15 @@ func TestReportedUtilizationLimitsTheLoadBeforeAnyQueue(t *testing.T) {
 		require.Equal(t, Full, meter.GetState(0.8))
 	})
 }
+
+// The samples are from a source of 20 MB/s. A short queue has just drained when the next one grows.
+func TestAQueueThatFollowsAnotherSetsALimitInTime(t *testing.T) {
+	var limit loadLimit
+	for second, next := range []sample{
+		{90, 88, 0, 0.043}, {96, 96, 0, 0.049}, {75, 79, 0, 0.048}, {70, 66, 0, 0.042}, {106, 92, 0, 0.09},
+		{90, 84, 0, 0.333}, {72, 97, 0, 0.237}, {103, 95, 0, 0.065}, {118, 98, 0, 0.208}, {110, 102, 0, 0.385},
+	} {
+		limit.addSample(time.Duration(second)*time.Second, next)
+	}
+	require.InDelta(t, 100, limit.capacity, 5)
+}
