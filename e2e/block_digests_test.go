@@ -45,7 +45,9 @@ func TestBlockDigestsOutlastARestartDetectAReplacedChunkAndArePurged(t *testing.
 	cluster := startCluster(t, arguments...)
 	runProgram(t, playheadPath, "index", "--data-dir", cluster.DataDirectory, name)
 	require.NoError(t, cluster.Stop())
-	moveAllSegments(t, cluster.DataDirectory, arguments...)
+	cluster = startClusterIn(t, cluster.DataDirectory, append(arguments, "--capacity", "1KB")...)
+	waitUntilAllMoved(t, playheadPath, cluster.DataDirectory, name)
+	require.NoError(t, cluster.Stop())
 
 	gateway := &client.Client{BaseURL: startClusterIn(t, cluster.DataDirectory, arguments...).Gateways[0]}
 	initialBytes, servedBytes := countReadBytes(), 0

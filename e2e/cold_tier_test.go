@@ -28,11 +28,16 @@ func moveAllSegments(t testing.TB, dataDirectory string, arguments ...string) {
 	require.NoError(t, cluster.Stop())
 }
 
-func waitUntilAllMoved(t testing.TB, program, dataDirectory string) {
+// waitUntilAllMoved checks only titles, if there are any. A job leaves more records the longer it runs, and those never move.
+func waitUntilAllMoved(t testing.TB, program, dataDirectory string, titles ...string) {
+	maxUnnamedCount := int64(8) // Key records never move.
+	if len(titles) > 0 {
+		maxUnnamedCount = 0
+	}
+	arguments := append([]string{"verify", "--json", "--data-dir", dataDirectory}, titles...)
 	var audit admin.Audit
 	require.Eventually(t, func() bool {
-		const maxUnnamedCount = 8 // Key records never move.
-		err := json.Unmarshal([]byte(runProgram(t, program, "verify", "--json", "--data-dir", dataDirectory)), &audit)
+		err := json.Unmarshal([]byte(runProgram(t, program, arguments...)), &audit)
 		return err == nil && audit.ColdCount > 0 && audit.CheckedCount-audit.ColdCount <= maxUnnamedCount
 	}, startTimeout, 500*time.Millisecond)
 }
