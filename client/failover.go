@@ -49,15 +49,7 @@ func callWithFailover[Result any](
 			index = silence.responsiveIndex
 			continue
 		}
-		uncalled := c.listUncalledGateways(len(gateways), calledIndexes)
-		if mayBeReady && len(uncalled) > 1 { // A call to a silent gateway would cost far more than a check.
-			searchContext, cancelSearch := context.WithTimeout(ctx, healthCheckTimeout)
-			index, mayBeReady = c.findReadyGateway(searchContext, gateways, uncalled)
-			cancelSearch()
-		}
-		if !mayBeReady || len(uncalled) == 1 {
-			index = uncalled[0]
-		}
+		index, mayBeReady = c.selectNextGateway(ctx, gateways, calledIndexes, mayBeReady)
 	}
 	if keptRank > rankFailed {
 		atomic.CompareAndSwapInt32(&c.gatewayIndex, firstIndex, int32(keptIndex))
@@ -65,6 +57,22 @@ func callWithFailover[Result any](
 		return call(ctx, gateway{baseURL: c.BaseURL}) // The host can have other addresses by now.
 	}
 	return result, err
+}
+
+// selectNextGateway prefers an uncalled gateway that is ready, because a call to a silent one would cost far more than a check.
+// It checks none unless mayBeReady is set.
+func (c *Client) selectNextGateway(
+	ctx context.Context, gateways []gateway, calledIndexes []int, mayBeReady bool,
+) (index int, isReady bool) {
+	uncalled := c.listUncalledGateways(len(gateways), calledIndexes)
+	if mayBeReady && len(uncalled) > 1 {
+		ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+		defer cancel()
+		if index, isReady = c.findReadyGateway(ctx, gateways, uncalled); isReady {
+			return index, true
+		}
+	}
+	return uncalled[0], false
 }
 
 // listUncalledGateways returns the indexes below gatewayCount that are not in calledIndexes, in this client's own random
