@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,8 @@ func (f fleetTransport) RoundTrip(request *http.Request) (*http.Response, error)
 // callFromGateway0 starts two calls of each viewer, one viewer each millisecond. It returns the viewers on each gateway, and
 // the sorted durations of the calls.
 func callFromGateway0(t *testing.T, transport fleetTransport, gatewayCount, viewerCount int) (map[string]int, []time.Duration) {
+	// The race detector of Go 1.26 crashes if two threads run timers of one bubble at once: https://go.dev/issue/78156.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	var durations []time.Duration

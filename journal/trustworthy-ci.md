@@ -71,3 +71,6 @@ All runs below shared the 8 cores with seven other builds, at a load average of 
 
 Suspected and not found: that hls.js halves its buffer limit in "keeps its buffer through an outage". It does so for a segment that was loaded but never appended.
 In 40 runs under that load the test passed, and hls.js logged no reduction.
+
+The race detector itself crashed in 6 of 8 runs of the client's test of a lost zone, with `CHECK failed` or a segmentation fault. A goroutine that selects on a timer that is already due
+runs it on its own thread, and all timers of a synctest bubble share one context of the detector. Both tests with thousands of clients now use one thread, and passed 6 of 6.
