@@ -137,3 +137,5 @@ The price: with departures, 79 to 90% of the capacity play in an overload, again
 - `TestASurgeSuspendsNoStartedSession` admits 1,200 sessions for a capacity of 1,000 before its first delay. Only a fixed limit on starts could pass it.
 - Arrivals of a tenth of the capacity each second can pass it before the limit is set. One of six runs of the restart scripts admitted 218 viewers instead of about 190, and they rebuffered about 6% after two restarts.
   Its second queue was found a second late, which is fixed, but that was not repeated on real processes.
+- Two control runs on a host with 25% of steal admitted 216 and 224 viewers, who rebuffered 3.5% and about 5%. In one, a rate of 101 ended a limit of 86 despite a wait. In the other, probably only one gateway's samples showed the queue.
+  Such a rate now corrects the capacity, and a gateway takes a saturation that another has just found.

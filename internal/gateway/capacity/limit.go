@@ -83,6 +83,14 @@ func (l *loadLimit) setEstimate(now time.Duration, estimate demand.CapacityEstim
 	l.setFirstLatency(now, estimate.BaseLatency.Seconds())
 }
 
+// joinSaturation takes a saturation that another gateway has just found. Its samples end at other times, and one can miss it.
+func (l *loadLimit) joinSaturation(now time.Duration, estimate demand.CapacityEstimate) {
+	if estimate.Capacity > 0 && estimate.Age < time.Second && l.computeMaxLoad(now) > estimate.Capacity {
+		l.capacity, l.saturatedAt, l.hasRecurred = estimate.Capacity, now-estimate.Age, estimate.HasRecurred
+		l.backlog = minQueueRise
+	}
+}
+
 // setFirstLatency starts the history.
 func (l *loadLimit) setFirstLatency(now time.Duration, latency float64) {
 	l.baseLatencies, l.baseStart = [...]float64{latency, 0}, now
@@ -125,7 +133,11 @@ func (l *loadLimit) updateCapacity(now time.Duration, latest sample) {
 		}
 		l.saturatedAt, l.backlog = now, min(l.backlog+latest.startRate/l.capacity-1, wait)
 	case l.computeRate(3) > maxRateShare*l.capacity && wait < minSteadyRise && (!l.isWaitQueue || l.computeRate(8) > l.capacity):
-		l.capacity, l.hasRecurred = 0, false
+		if wait > minConfirmingRise { // The first queue was too short to show the full rate.
+			l.capacity = l.computeRate(3)
+		} else {
+			l.capacity, l.hasRecurred = 0, false
+		}
 	case isNear && wait > maxIdleWait && (l.hasRecurred || l.isWaitQueue):
 		l.saturatedAt = now
 	}

@@ -171,6 +171,8 @@ func (m *Meter) SetPeers(peers demand.Usage, estimate demand.CapacityEstimate) {
 	defer m.mutex.Unlock()
 	if m.peers, m.peersSetAt = peers, m.advanceLocked(); m.limit.getBaseLatency() == 0 {
 		m.limit.setEstimate(m.peersSetAt, estimate)
+	} else {
+		m.limit.joinSaturation(m.peersSetAt, estimate)
 	}
 }
 

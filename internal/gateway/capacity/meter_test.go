@@ -518,3 +518,26 @@ func TestAQueueThatFollowsAnotherSetsALimitInTime(t *testing.T) {
 	}
 	require.InDelta(t, 100, limit.capacity, 5)
 }
+
+func TestAGatewayTakesASaturationThatOnlyAnotherHasFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter Meter
+		runOperations(&meter, 100, 10*time.Second, getIdleLatency)
+		meter.SetPeers(demand.Usage{}, demand.CapacityEstimate{Capacity: 100, Age: time.Minute})
+		require.Equal(t, Free, meter.GetState(0))
+		meter.SetPeers(demand.Usage{}, demand.CapacityEstimate{Capacity: 100})
+		require.Equal(t, Full, meter.GetState(0))
+	})
+}
+
+// The samples are from a source that ends 100 calls a second.
+func TestAHigherRateWithAWaitCorrectsTheCapacity(t *testing.T) {
+	var limit loadLimit
+	for second, next := range []sample{
+		{76, 77, 0, 0.05}, {69, 69, 0, 0.046}, {112, 86, 0, 0.12}, {91, 87, 0, 0.325}, {50, 78, 0, 0.248},
+		{52, 50, 0, 0.049}, {117, 101, 0, 0.106}, {97, 102, 0, 0.155}, {99, 100, 0, 0.139},
+	} {
+		limit.addSample(time.Duration(second)*time.Second, next)
+	}
+	require.InDelta(t, 100, limit.capacity, 5)
+}
