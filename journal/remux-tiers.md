@@ -48,7 +48,9 @@ The window of fetches does not see that link. A download on 64 connections over 
 |---|---|---|
 | Only the window of fetches | 25, and playing viewers stalled | 448 |
 | A second window for responses, after 0.3 s of a busy link | 6 | 319 |
-| The same from the first busy sample, and spare responses are no load (chosen) | 0; the slowest took 0.6 s | 319 |
+| The same from the first busy sample, and spare responses are no load | 0; the slowest took 0.6 s | 319 |
+| The same with admission by the growing queue | 11 | 361 |
+| And no wait counts while spare responses have a third of the link's queue (chosen) | 0, 0; one viewer stalled for 0.9 s | 332, 332 |
 
 ## Results
 | Case | Before | After |
@@ -58,7 +60,8 @@ The window of fetches does not see that link. A download on 64 connections over 
 | The same without a session, in random order | Not run | 0 late |
 | 90 stock players with CMCD at 45% load: late waits | 301 to 326 | 0, 0; seek p99 0.3 s; the source is 99% busy |
 | The same without CMCD | Not run | 0 |
-| 400 stock players, twice the capacity | Not run | Rebuffering 0.9% |
+| 150 without CMCD, about 75% load | Not run | 88 at first. Then 0, with admission by the growing queue, and promotions at exactly the playback rate |
+| 400 stock players, twice the capacity | Not run | Rebuffering 0.9% at first, and then none |
 | Idle cluster, 900 segments on 16 and 64 connections | 4.3 and 3.4 s | 3.9 and 2.4 s; 3.6 and 2.2 s |
 
 ## Prefetch beyond the must window

@@ -19,6 +19,8 @@ const (
 	unitBytes = 128 << 10
 	// The link is busy if the machine's own queues hold packets of minQueuedConnections.
 	minQueuedConnections = 3
+	// Spare responses explain a queue if they have over 1/spareQueueDivisor of its bytes.
+	spareQueueDivisor = 3
 	// The link counts as congested for congestionLifetime after it was busy.
 	congestionLifetime = 30 * time.Second
 )
@@ -88,7 +90,10 @@ func (b *Budget) MeasureEgress(ctx context.Context, meter *capacity.Meter) {
 		ended := maps.Clone(b.egress.open)
 		b.mutex.Unlock()
 		if isLinkBusy(ended) {
-			maps.DeleteFunc(ended, func(connection *net.TCPConn, _ *openResponse) bool { return readTCPInfo(connection).Unacked > 0 })
+			isSpareQueue := isQueueSpare(ended, countQueuedBytes)
+			maps.DeleteFunc(ended, func(connection *net.TCPConn, response *openResponse) bool {
+				return (response.IsSpare || !isSpareQueue) && readTCPInfo(connection).Unacked > 0
+			})
 			b.congestedAt.Store(new(time.Now()))
 		}
 		b.mutex.Lock()
@@ -99,6 +104,19 @@ func (b *Budget) MeasureEgress(ctx context.Context, meter *capacity.Meter) {
 		}
 		b.mutex.Unlock()
 	}
+}
+
+// isQueueSpare reports whether spare responses fill much of the link's queue. The wait of the others then says nothing about
+// their limit, and would make the meter take their rate for the capacity.
+func isQueueSpare(open map[*net.TCPConn]*openResponse, countBytes func(syscall.Conn) uint32) bool {
+	var spareBytes, totalBytes int64
+	for connection, response := range open {
+		queuedBytes := int64(countBytes(connection))
+		if totalBytes += queuedBytes; response.IsSpare {
+			spareBytes += queuedBytes
+		}
+	}
+	return spareBytes*spareQueueDivisor > totalBytes
 }
 
 func isLinkBusy(open map[*net.TCPConn]*openResponse) bool {

@@ -2,6 +2,7 @@ package sendbudget
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,4 +35,13 @@ func TestEachResponseArrivesOnceAndASpareOneIsNoLoad(t *testing.T) {
 		monitor.endResponseLocked(connection)
 	}
 	require.Equal(t, []int{0, 100 * unitBytes, 200 * unitBytes}, arrivedBytes)
+}
+
+func TestSlowSpareClientsHideNoQueueOfTheOthers(t *testing.T) {
+	spare, other := &net.TCPConn{}, &net.TCPConn{}
+	open := map[*net.TCPConn]*openResponse{spare: {Tracking: Tracking{IsSpare: true}}, other: {}}
+	for spareBytes, expected := range map[uint32]bool{0: false, 100: false, 1000: true} {
+		queuedBytes := map[syscall.Conn]uint32{spare: spareBytes, other: 1000}
+		require.Equal(t, expected, isQueueSpare(open, func(connection syscall.Conn) uint32 { return queuedBytes[connection] }))
+	}
 }
