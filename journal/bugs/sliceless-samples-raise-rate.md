@@ -17,4 +17,10 @@ The first version ignored packets over 4 KiB, and failed on a test whose samples
 **FLV** had a second fault. ffmpeg reads its packets itself, and reports each such tag as a decoding error, so the segment was `source_damaged`.
 A job now discounts one error for each "no frame!" that no error in a slice header explains.
 
-**Test.** `TestSamplesWithoutASliceKeepTheFrameRate`.
+**MPEG-TS** had another cause, which a later tester (a model) met as 183 frames instead of 168. libav joins a PES packet without a slice to the next picture, and gives that the
+earlier timestamp. The scan did the same. So no pair of packets existed, and with B-frames the timestamps were also out of order. The view that ffmpeg reads and the indexed excerpts now
+erase such a packet, and the scan restarts its picture at the later timestamp. The first transport packet of an ordinary picture decides, so other video costs no read.
+Removing only the timestamp would leave the picture without one, and copying the next one needs room for a DTS.
+A packet with parameter sets, captions, a recovery point or an orientation stays, and still moves its picture.
+
+**Tests.** `TestSamplesWithoutASliceKeepTheFrameRate`, `TestOnlyAPESPacketWithoutEffectIsDroppable`.

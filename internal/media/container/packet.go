@@ -197,6 +197,8 @@ type PictureSplitter struct {
 	picture      Packet
 	pictureStart int64
 	hasSlice     bool
+	// isDroppable means that picture has only units of IsDroppableUnit.
+	isDroppable bool
 }
 
 // packetOrigin is a packet of the container whose payload starts at position of the video stream.
@@ -275,6 +277,10 @@ func (s *PictureSplitter) addUnit(position int64, data []byte) error {
 		}
 	}
 	origin, unitBytes := s.findOrigin(position), SliceHeadBytes
+	if s.isDroppable && s.picture.HasPTS && origin.HasPTS { // The earlier timestamp is that of a packet without a picture.
+		s.picture = Packet{Headers: s.picture.Headers[:0]}
+	}
+	s.isDroppable = (s.isDroppable || len(s.picture.Headers) == 0) && IsDroppableUnit(s.codec, data)
 	if len(s.picture.Headers) == 0 {
 		s.picture.Offset, s.picture.StreamID, s.pictureStart = origin.Offset, origin.StreamID, position
 		s.picture.IsAligned = position-origin.position <= 1 // A zero byte can precede the start code.

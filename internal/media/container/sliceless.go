@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/hevc"
 
 	"github.com/dimora/playhead/internal/media"
@@ -25,6 +26,26 @@ func (f PacketFormat) IsSliceless(packet []byte) bool {
 	}
 	units := slices.Collect(h264.ListUnits(packet, f.LengthSize))
 	return len(units) > 0 && !slices.ContainsFunc(units, func(unit []byte) bool { return hevc.GetNaluType(unit[0]) < hevc.NALU_VPS })
+}
+
+// IsDroppableUnit reports whether a NAL unit of codec, which starts with head, affects neither pictures nor captions.
+func IsDroppableUnit(codec string, head []byte) bool {
+	const captionMessage, recoveryMessage, orientationMessage = 4, 6, 47
+	isDroppableMessage := func(offset int) bool {
+		return offset < len(head) && !slices.Contains([]byte{captionMessage, recoveryMessage, orientationMessage}, head[offset])
+	}
+	switch {
+	case len(head) == 0:
+		return false
+	case codec == "h264":
+		unitType := avc.GetNaluType(head[0])
+		return unitType == avc.NALU_AUD || unitType == avc.NALU_FILL || unitType == avc.NALU_SEI && isDroppableMessage(1)
+	case codec == "hevc":
+		unitType := hevc.GetNaluType(head[0])
+		return unitType == hevc.NALU_AUD || unitType == hevc.NALU_FD || unitType == hevc.NALU_SEI_PREFIX && isDroppableMessage(2)
+	default:
+		return false
+	}
 }
 
 // IsSlicelessSample is PacketFormat.IsSliceless for a sample of the excerpt. It takes one over maxBytes for a frame.

@@ -52,7 +52,7 @@ func (e *Excerpt) GetTimestampOffset() time.Duration {
 func (e *Excerpt) WriteStream(writer io.Writer, source *io.SectionReader, description *media.Description, layout Layout) error {
 	w := &excerptWriter{
 		Excerpt: e, output: bufio.NewWriterSize(writer, transferPacketCount*transportPacketBytes), reader: container.NewReader(source),
-		description: description, layout: layout,
+		source: source, description: description, layout: layout,
 	}
 	w.reader.PlanReads(e.Sample)
 	w.writeTables()
@@ -71,6 +71,7 @@ type excerptWriter struct {
 	*Excerpt
 	// output keeps its first error.
 	output      *bufio.Writer
+	source      *io.SectionReader
 	reader      *container.Reader
 	description *media.Description
 	layout      Layout
@@ -155,7 +156,11 @@ func (w *excerptWriter) copyTransportPackets() error {
 		}
 		if payload := packet[min(findPayloadOffset(packet), len(packet)):]; packet[1]&unitStartFlag != 0 &&
 			bytes.HasPrefix(payload, startCodePrefix) {
-			if fields, hasEnded := w.shiftTimestamps(payload, offset); hasEnded {
+			if isDroppable, err := isDroppablePES(w.timeRange.Stream.Codec, w.source, offset, packet); err != nil {
+				return err
+			} else if isDroppable {
+				eraseHeader(payload)
+			} else if fields, hasEnded := w.shiftTimestamps(payload, offset); hasEnded {
 				return nil
 			} else if offset == w.Offset && len(w.configuration) > 0 {
 				_ = w.writePES(fields, w.configuration)

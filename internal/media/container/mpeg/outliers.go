@@ -21,9 +21,11 @@ const (
 )
 
 // OutlierFilter removes each timestamp that a transmission error has moved far from its neighbours, so that ffmpeg infers it.
+// It also removes the packets of isDroppablePES, whose timestamps belong to no frame.
 type OutlierFilter struct {
 	source      *io.SectionReader
 	isTransport bool
+	video       *media.Video
 	hasOutlier  atomic.Bool
 	// recent holds the last headers of a read, which spare a short read after it the search for neighbours.
 	recent atomic.Pointer[[]header]
@@ -31,7 +33,7 @@ type OutlierFilter struct {
 
 // NewOutlierFilter returns the filter for a transport or program stream.
 func NewOutlierFilter(source *io.SectionReader, description *media.Description) *OutlierFilter {
-	return &OutlierFilter{source: source, isTransport: description.Format == media.FormatMPEGTS}
+	return &OutlierFilter{source: source, isTransport: description.Format == media.FormatMPEGTS, video: description.Video}
 }
 
 // OpenView returns a view of the source without the outliers.
@@ -62,11 +64,31 @@ func (f *OutlierFilter) ReadAt(buffer []byte, offset int64) (int, error) {
 			outliers = append(outliers, h)
 		}
 	}
+	if err := f.eraseDroppablePackets(data, start, headers); err != nil {
+		return 0, err
+	}
 	for _, h := range outliers {
 		f.hasOutlier.Store(true)
 		removeTimestamps(data[h.offset-start:], h.fields)
 	}
 	return copy(buffer, data[offset-start:]), nil
+}
+
+// eraseDroppablePackets takes the headers in data, which lies at offset.
+func (f *OutlierFilter) eraseDroppablePackets(data []byte, offset int64, headers []header) error {
+	for _, h := range headers {
+		if !f.isTransport || f.video == nil || h.id != f.video.ID {
+			continue
+		}
+		start := findPacketStart(data, int(h.offset-offset))
+		if isDroppable, err := isDroppablePES(f.video.Codec, f.source, offset+int64(start), data[start:]); err != nil {
+			return err
+		} else if isDroppable {
+			f.hasOutlier.Store(true)
+			eraseHeader(data[h.offset-offset:])
+		}
+	}
+	return nil
 }
 
 // exchangeRecentHeaders replaces f.recent with the last of headers, if there are any, and returns the earlier ones near them.
