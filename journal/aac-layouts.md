@@ -26,4 +26,4 @@ escapes. Those tables of ISO/IEC 14496-3 were derived from the arrays in the ins
 - Parsing only some frames of stereo would have saved most of the cost, and missed that damage.
 - The probe of a cached source of 8 to 64 MiB parses every 16th frame, so that its first play does not wait for all.
 - Only ffmpeg's encoder was available for tests. A coupling channel counts as damage, and costs an encode.
-- A change of the sample rate in MP4 or Matroska is not repaired. No frame states its rate, and ffmpeg misreads such a file too.
+- No frame states its sample rate, so a change is [inferred from timestamps](bugs/aac-change-without-configuration.md).

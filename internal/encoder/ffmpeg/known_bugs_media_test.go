@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -99,24 +98,4 @@ func TestDamageWithinAFrameIsNotCopied(t *testing.T) {
 	require.ErrorIs(t, err, transcode.ErrDamagedFrame)
 	_, err = title.encoder.Remux(t.Context(), title.newJob(segment.TrackOriginal, 0, 1))
 	expectSymptom(t, err == nil, "the original has a frame that does not decode")
-}
-
-func TestAACPlaysAfterAChangeThatItsConfigurationOmits(t *testing.T) {
-	t.Parallel()
-	for extension, change := range map[string]string{"flv": "-ac 2 -ar 48000", "mkv": "-ac 6 -ar 32000"} {
-		t.Run(extension, func(t *testing.T) {
-			t.Parallel()
-			stream := concatenateParts(t, "ts", recordingPart{0, 5, "-vn -c:a aac -ac 6 -ar 48000"}.generateSource(t, "ts"),
-				recordingPart{5, 7, "-vn -c:a aac " + change}.generateSource(t, "ts"))
-			title := probeTitle(t, generateFile(t, extension, "-i %s -c copy", writeTemporaryFile(t, "stream.ts", stream)))
-			require.InDelta(t, 3, measureToneTime(decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 1))), 0.3)
-			_, err := title.encodeRun(t, firstAudioTrack, 4, 5)
-			isWrong := err != nil
-			if err == nil {
-				samples := decodeSamples(t, title.encodeWithInit(t, firstAudioTrack, 4))
-				isWrong = slices.Max(samples) < 0.15 || math.Abs(measureToneTime(samples)-9) > 0.3
-			}
-			expectSymptom(t, isWrong, "segment 4 lacks its tone (error: %v)", err)
-		})
-	}
 }

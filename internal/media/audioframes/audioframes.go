@@ -23,6 +23,8 @@ type Frame struct {
 	Data  []byte
 	// IsMoved means that the container's timestamp was that of another frame.
 	IsMoved bool
+	// SampleRate is 0 unless the frame is AAC whose core has another rate than its stream. Start is then on no grid.
+	SampleRate int64
 }
 
 // GetNumber returns the nearest position on a grid of step samples.
@@ -30,11 +32,17 @@ func (f Frame) GetNumber(step int64) int64 {
 	return int64(math.Round(float64(f.Start) / float64(step)))
 }
 
+// Index is the part of container.CopyIndex that locates frames.
+type Index interface {
+	FindExcerpt(reader *container.Reader, loadPage container.PageLoader, timeRange media.TimeRange) (*container.Excerpt, error)
+	SplitFrames(sample []byte) ([][]byte, error)
+}
+
 // Stream is an audio stream whose frames all have Audio.FrameStep samples.
 type Stream struct {
 	Audio    *media.Audio
 	Content  *io.SectionReader
-	Index    container.CopyIndex
+	Index    Index
 	LoadPage container.PageLoader
 	// GridOrigin is the container's timestamp of frame 0.
 	GridOrigin time.Duration
@@ -50,7 +58,19 @@ func (s Stream) ReadFrames(first, last int64) ([]Frame, error) {
 	}
 	radius := s.Audio.SampleRate * int64(maxJitterDuration/time.Second) / step
 	frames, err = s.ReadUncorrected(first-2*radius, last+2*radius)
-	removeJitter(frames, step, int(radius))
+	if s.Audio.Codec == "aac" {
+		markRateChanges(frames, s.Audio)
+	}
+	for rest := frames; len(rest) > 0; {
+		count := slices.IndexFunc(rest, func(frame Frame) bool { return frame.SampleRate != rest[0].SampleRate })
+		if count < 0 {
+			count = len(rest)
+		}
+		if rest[0].SampleRate == 0 {
+			removeJitter(rest[:count], step, int(radius))
+		}
+		rest = rest[count:]
+	}
 	return frames, err
 }
 

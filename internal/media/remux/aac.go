@@ -41,6 +41,9 @@ func (c aacCodec) configure(record []byte) (format audioFormat, _ error) {
 func (c aacCodec) checkFrames(frames []audioframes.Frame) error {
 	for _, frame := range frames {
 		switch layout := audioframes.ParseLayout(frame.Data, c.audio.SampleRate); {
+		case frame.SampleRate != 0:
+			return newRefusal("%w: the sample rate is %d Hz at audio frame %d",
+				media.ErrNeedsEncode, frame.SampleRate, frame.GetNumber(c.audio.FrameStep))
 		case layout.FindChannelConfiguration() == c.plan.ChannelCount || isLostFrame(frame.Data):
 		case layout == "":
 			return newRefusal("%w: audio frame %d is damaged, or not AAC-LC at %d Hz",

@@ -33,6 +33,8 @@ type Reader struct {
 	Runner *process.Runner
 	// flvFile is the file of Source, if that is FLV.
 	flvFile *UnreadRecorder
+	// openUnrecordedFLV returns a reader of flvFile whose failures it does not record.
+	openUnrecordedFLV func() *io.SectionReader
 	// Repairer is required by TryInputs.
 	Repairer PacketRepairer
 }
@@ -67,6 +69,8 @@ func Open(ctx context.Context, job encoder.Job, data TitleData, logger *slog.Log
 		OpenSource: func() *io.SectionReader { return source.NewReader(ctx, job.File) },
 		LoadPage:   func(page uint32) ([]byte, error) { return job.LoadIndexPage(ctx, page) },
 		Logger:     logger.With("title", job.Title.ID, "track", job.Track.String()),
+
+		openUnrecordedFLV: func() *io.SectionReader { return source.NewReader(ctx, flvFile.File) },
 	}
 }
 
