@@ -37,7 +37,7 @@ At default settings the scrub hid this in a small store, because it read all sha
 
 ## Limits that were left
 
-- A shard file that is zeroed at the same size counts as present until a read or the scrub finds it. c36299b behaves the same.
+- A shard file that is zeroed at the same size counts as present until a read or the scrub finds it. c36299b behaves the same. [A start now samples for that](bugs/zeroed-shard-files-count-as-present.md).
 - With `--max-unpacked-entries 2000` and 100 titles of 30 values on five nodes, 30 entries remained instead of 1,900.
   The count falls only when a pack commits, and each node starts up to 64. That excess does not grow with the limit.
 - A value that never committed stays in the former leader's Raft log if the store has no entry of its title. `purge` then exits with 1,

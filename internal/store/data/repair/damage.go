@@ -63,13 +63,17 @@ func (r *Repairer) isPresent(record shardlog.Record) bool {
 	return r.Log.Contains(record) && (!isSuspect || r.isIntact(record))
 }
 
-// loadSuspectFiles suspects every file if the saved set is unreadable.
+// loadSuspectFiles suspects every file if the saved set is unreadable, and those that seem zeroed.
 func (r *Repairer) loadSuspectFiles() {
 	encoded, err := os.ReadFile(r.SuspectFilesPath)
 	files := make([]shardlog.FileID, len(encoded)/8)
 	_, _ = binary.Decode(encoded, binary.BigEndian, files)
 	if r.savedFiles = files; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		files = r.Log.ListFiles()
+	}
+	if zeroed := r.Log.FindZeroedFiles(); len(zeroed) > 0 {
+		r.Logger.Info("this start reads the shard files that have zeros", "file_count", len(zeroed))
+		files = slices.Concat(files, zeroed)
 	}
 	r.addSuspectFiles(false, files...)
 }
