@@ -307,9 +307,11 @@ func (x *DeclareLostResponse) GetAddresses() map[uint32]string {
 }
 
 type SetDrainingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	IsDraining    bool                   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Ids        []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	IsDraining bool                   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// NodeState.applied_index of the state in which the caller has found the members. A later holder of an ID is not affected.
+	ObservedIndex uint64 `protobuf:"varint,3,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *SetDrainingRequest) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *SetDrainingRequest) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
+	}
+	return 0
 }
 
 // WatchPeriod ends now.
@@ -864,11 +873,12 @@ const file_storepb_admin_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\v25.playhead.store.v1.DeclareLostResponse.AddressesEntryR\taddresses\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
 	"\x12SetDrainingRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
-	"isDraining\"*\n" +
+	"isDraining\x12%\n" +
+	"\x0eobserved_index\x18\x03 \x01(\x04R\robservedIndex\"*\n" +
 	"\vWatchPeriod\x12\x1b\n" +
 	"\tlength_us\x18\x01 \x01(\x03R\blengthUs\"\x83\x01\n" +
 	"\tNodeClock\x12/\n" +

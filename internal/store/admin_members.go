@@ -56,7 +56,7 @@ func (s *server) DeclareLost(ctx context.Context, request *storepb.DeclareLostRe
 
 // SetDraining implements storepb.AdminServiceServer.
 func (s *server) SetDraining(ctx context.Context, request *storepb.SetDrainingRequest) (*storepb.Empty, error) {
-	command := index.SetDraining{IsDraining: request.IsDraining}
+	command := index.SetDraining{IsDraining: request.IsDraining, ObservedIndex: request.ObservedIndex}
 	for _, number := range request.Ids {
 		id, err := convertNodeID(number)
 		if err != nil {
@@ -75,6 +75,9 @@ func (s *server) SetDraining(ctx context.Context, request *storepb.SetDrainingRe
 		return &storepb.Empty{}, err
 	case results[0].Outcome == index.NotFound:
 		return nil, fmt.Errorf("store nodes %v are not members", (command.Nodes &^ state.GetMemberSet()).ListIDs())
+	case results[0].Outcome == index.Conflict:
+		return nil, fmt.Errorf("a new node has taken one of the IDs %v since the request was made: check the members, and repeat it",
+			command.Nodes.ListIDs())
 	default:
 		return nil, fmt.Errorf("cannot drain store nodes %v at once, because at least %d of the active nodes %v must remain",
 			command.Nodes.ListIDs(), state.GetFaultTolerance()+1, state.GetActiveNodes().ListIDs())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/api/storepb"
 	"github.com/dimora/playhead/internal/store"
 	"github.com/dimora/playhead/internal/store/model"
 	"github.com/dimora/playhead/internal/store/storeclient"
@@ -165,6 +166,24 @@ func TestEmptyNodeTakesTheIDOfARemovedOne(t *testing.T) {
 	c.waitHealthy()
 	destroyNodes(c.nodes[0])
 	c.requireReadable(append(entries, c.publishTitle("after", 1)...))
+}
+
+func TestDelayedDrainSparesANewNodeWithTheSameID(t *testing.T) {
+	c := startCluster(t, 4)
+	pool, reused := c.client.GetPool(), c.nodes[3]
+	delayed := &storepb.SetDrainingRequest{Ids: []uint32{4}, IsDraining: true, ObservedIndex: pool.GetNewestState().GetAppliedIndex()}
+	require.NoError(t, c.client.SetDraining(c.ctx, []model.NodeID{4}, true))
+	c.waitHealthy()
+	destroyNodes(reused)
+	startNodes(reused)
+	require.NoError(t, c.client.AddMember(c.ctx, 4, reused.getAddress()))
+	c.waitHealthy()
+	require.ErrorContains(t, pool.CallWritableNode(c.ctx, func(admin storepb.AdminServiceClient) error {
+		_, err := admin.SetDraining(c.ctx, delayed)
+		return err
+	}), "a new node has taken")
+	c.waitHealthy()
+	require.Len(t, c.getStatus().Members, 4)
 }
 
 func TestStatusWarnsOfAZoneWithMoreThanAMinority(t *testing.T) {

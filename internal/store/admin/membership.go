@@ -83,7 +83,10 @@ func (c *Client) DeclareLost(ctx context.Context, id model.NodeID) (unreachable 
 // SetDraining begins or cancels the removal of the members ids. The store removes them by itself
 // once the other nodes hold their share, and WaitHealthy returns after that.
 func (c *Client) SetDraining(ctx context.Context, ids []model.NodeID, isDraining bool) error {
-	request := &storepb.SetDrainingRequest{IsDraining: isDraining}
+	if _, err := c.pool.WaitForMembers(ctx); err != nil {
+		return err
+	}
+	request := &storepb.SetDrainingRequest{IsDraining: isDraining, ObservedIndex: c.pool.GetNewestState().GetAppliedIndex()}
 	for _, id := range ids {
 		request.Ids = append(request.Ids, uint32(id))
 	}

@@ -36,6 +36,8 @@ const (
 	// tagConditionalCommit and Commit.AbsentKey precede the fields of tagCommit.
 	tagConditionalCommit
 	tagReleaseID
+	// tagObservedDraining and SetDraining.ObservedIndex precede the fields of tagSetDraining.
+	tagObservedDraining
 )
 
 const (
@@ -84,7 +86,9 @@ func readCommand(input *codec.Decoder) Command {
 	case tagDeclareLost:
 		return DeclareLost{Node: model.NodeID(input.ReadUint8()), Incarnation: input.ReadUvarint()}
 	case tagSetDraining:
-		return SetDraining{Nodes: model.NodeSet(input.ReadAtMost(math.MaxUint16)), IsDraining: input.ReadAtMost(1) == 1}
+		return readSetDraining(input, 0)
+	case tagObservedDraining:
+		return readSetDraining(input, input.ReadUvarint())
 	case tagCompleteRepair:
 		return CompleteRepair{MembershipIndex: input.ReadUvarint()}
 	case tagRemoveMember:
@@ -187,8 +191,15 @@ func (c DeclareLost) appendTo(buffer []byte) []byte {
 	return binary.AppendUvarint(append(buffer, tagDeclareLost, byte(c.Node)), c.Incarnation)
 }
 
+func readSetDraining(input *codec.Decoder, observedIndex uint64) SetDraining {
+	return SetDraining{
+		Nodes: model.NodeSet(input.ReadAtMost(math.MaxUint16)), IsDraining: input.ReadAtMost(1) == 1, ObservedIndex: observedIndex,
+	}
+}
+
 func (c SetDraining) appendTo(buffer []byte) []byte {
-	return appendBool(binary.AppendUvarint(append(buffer, tagSetDraining), uint64(c.Nodes)), c.IsDraining)
+	buffer = binary.AppendUvarint(append(buffer, tagObservedDraining), c.ObservedIndex)
+	return appendBool(binary.AppendUvarint(buffer, uint64(c.Nodes)), c.IsDraining)
 }
 
 func (c SuspendDrain) appendTo(buffer []byte) []byte {

@@ -90,16 +90,21 @@ func (c DeclareLost) apply(tx *transaction) Result {
 }
 
 // SetDraining begins or cancels the removal of members. The outcome is NotDurable if
-// f or fewer members would remain active.
+// f or fewer members would remain active, and Conflict if one of Nodes has been released since ObservedIndex.
 type SetDraining struct {
 	Nodes      model.NodeSet
 	IsDraining bool
+	// ObservedIndex is the applied index at which the sender has read the members. It is 0 in the logs of earlier releases.
+	ObservedIndex uint64
 }
 
 func (c SetDraining) apply(tx *transaction) Result {
 	state := &tx.state
 	draining := state.DrainingNodes &^ c.Nodes
+	isReleased := func(id model.NodeID) bool { return state.Generations[id] > c.ObservedIndex }
 	switch {
+	case c.ObservedIndex > 0 && slices.ContainsFunc(c.Nodes.ListIDs(), isReleased):
+		return Result{Outcome: Conflict}
 	case c.Nodes&^state.GetMemberSet()&^state.RemovedNodes != 0:
 		return Result{Outcome: NotFound}
 	case c.IsDraining && (state.GetRemainingNodes()&^c.Nodes).Len() <= state.GetFaultTolerance():

@@ -156,6 +156,7 @@ func FuzzDecode(f *testing.F) {
 		index.RetireTitle{}, index.TouchTitle{TitleID: "film"}, index.StartIncarnation{}, index.AddMember{},
 		index.DeclareLost{}, index.SetDraining{IsDraining: true}, index.CompleteRepair{}, index.RemoveMember{},
 		index.SuspendDrain{IsSuspended: true}, index.SetRetention{Policy: "policy"}, index.Commit{Provenance: []byte("ranges")}))
+	f.Add(index.AppendCommands(nil, index.SetDraining{Nodes: 6, ObservedIndex: 300}))
 	f.Add(index.AppendCommands(nil, index.StartEpoch{Nonce: 1, AfterIndex: 2}, index.Commit{AbsentKey: &testKey}))
 	f.Add(index.AppendCommands(nil, index.Commit{Size: 1, Value: []byte{1}, Series: new(segment.Series(1)), AbsentKey: &testKey}))
 	begin, commit := newMove(1, model.Entry{Key: testKey})
@@ -176,4 +177,10 @@ func FuzzDecode(f *testing.F) {
 			require.Error(t, err)
 		}
 	})
+}
+
+func TestDrainInTheLogOfAnEarlierReleaseDecodes(t *testing.T) {
+	commands, err := index.DecodeCommands([]byte{9, 6, 1})
+	require.NoError(t, err)
+	require.Equal(t, []index.Command{index.SetDraining{Nodes: 6, IsDraining: true}}, commands)
 }

@@ -174,8 +174,9 @@ func (i *injector) advanceMembership() {
 			p.execute(func() { _ = p.replica.ProposeMember(added.id, added.getAddress(), 0) })
 		}
 		if removed := i.members &^ i.targetMembers; removed != 0 && p.status.Reason == "" {
-			p.propose(func([]index.Result) {}, index.SetDraining{Nodes: removed, IsDraining: true},
-				index.CompleteRepair{MembershipIndex: p.storage.Index.GetState().MembershipIndex})
+			state := p.storage.Index.GetState()
+			p.propose(func([]index.Result) {}, index.SetDraining{Nodes: removed, IsDraining: true, ObservedIndex: state.AppliedIndex},
+				index.CompleteRepair{MembershipIndex: state.MembershipIndex})
 		}
 	}
 	for _, n := range i.listNodes(i.targetMembers) {
