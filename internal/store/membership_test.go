@@ -171,7 +171,7 @@ func TestEmptyNodeTakesTheIDOfARemovedOne(t *testing.T) {
 func TestDelayedDrainSparesANewNodeWithTheSameID(t *testing.T) {
 	c := startCluster(t, 4)
 	pool, reused := c.client.GetPool(), c.nodes[3]
-	delayed := &storepb.SetDrainingRequest{Ids: []uint32{4}, IsDraining: true, ObservedIndex: pool.GetNewestState().GetAppliedIndex()}
+	delayed := &storepb.SetDrainingRequest{Ids: []uint32{4}, IsDraining: true, ObservedIndex: pool.GetNewestState().AppliedIndex}
 	require.NoError(t, c.client.SetDraining(c.ctx, []model.NodeID{4}, true))
 	c.waitHealthy()
 	destroyNodes(reused)

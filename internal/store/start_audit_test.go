@@ -56,12 +56,31 @@ func truncateFilesAndInterruptRepair(t *testing.T, n *testNode) {
 	n.config.RepairBytesPerSecond = repairRate
 }
 
-// rewriteShardFiles stops the node, and calls rewrite for each of its shard files.
-func rewriteShardFiles(t *testing.T, n *testNode, rewrite func(path string, content []byte) error) {
-	stopNodes(n)
-	for _, path := range n.listShardFiles() {
-		content, err := os.ReadFile(path)
-		require.NoError(t, errors.Join(err, rewrite(path, content)))
+func TestStartRepairsZeroedFilesBeforeTheNodeIsHealthy(t *testing.T) {
+	t.Parallel()
+	for name, rewriteFile := range map[string]func(path string, content []byte) error{
+		"zeros": func(path string, content []byte) error { return os.WriteFile(path, make([]byte, len(content)), 0) },
+		"one hole": func(path string, content []byte) error {
+			return errors.Join(os.Truncate(path, 0), os.Truncate(path, int64(len(content))))
+		},
+		"zeroed half": func(path string, content []byte) error {
+			clear(content[len(content)/2:])
+			return os.WriteFile(path, content, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithoutScrubs(t)
+			c.publishToAllNodes(5, 200_000)
+			n := c.nodes[2]
+			n.waitForAuditRecord()
+			stopNodes(n)
+			for _, path := range n.listShardFiles() {
+				content, err := os.ReadFile(path)
+				require.NoError(t, errors.Join(err, rewriteFile(path, content)))
+			}
+			require.True(t, n.restartAndVerify())
+			require.Positive(t, n.getCounter("playhead_store_repairs_total"))
+		})
 	}
 }
 
@@ -96,23 +115,6 @@ func TestStartScansTheIndexOnlyWithoutEvidence(t *testing.T) {
 			require.NoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, store.ShardDirectoryName)))
 		}},
 		"truncated file and an interrupted repair": {expectsScan: true, restoredCount: 1, change: truncateFilesAndInterruptRepair},
-		"zeroed files": {expectsScan: true, restoredCount: 5, change: func(t *testing.T, n *testNode) {
-			rewriteShardFiles(t, n, func(path string, content []byte) error { return os.WriteFile(path, make([]byte, len(content)), 0) })
-		}},
-		"large files with a zeroed half": {expectsScan: true, restoredCount: 1, change: func(t *testing.T, n *testNode) {
-			n.cluster.publishToAllNodes(8, 200_000)
-			rewriteShardFiles(t, n, func(path string, content []byte) error {
-				if len(content) > 50_000 { // Half of the file of small shards holds no whole block.
-					clear(content[len(content)/2:])
-				}
-				return os.WriteFile(path, content, 0)
-			})
-		}},
-		"files that are one hole": {expectsScan: true, restoredCount: 5, change: func(t *testing.T, n *testNode) {
-			rewriteShardFiles(t, n, func(path string, content []byte) error {
-				return errors.Join(os.Truncate(path, 0), os.Truncate(path, int64(len(content))))
-			})
-		}},
 		"damaged record": {expectsScan: true, change: func(t *testing.T, n *testNode) {
 			stopNodes(n)
 			record, err := os.ReadFile(n.getAuditRecordPath())

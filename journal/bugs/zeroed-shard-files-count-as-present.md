@@ -9,4 +9,4 @@
   A sample of every file, which is 40,000 reads for 10 TB.
 - **Cost:** about 300 small reads for each start. A recent file whose shards were all purged, or a shard with a block of zeros, causes a needless scan of the index.
 - **Left:** other bytes than zeros, zeros between the samples or in less than a whole block, and damage to an old file that keeps its modification time. Only a read of everything finds those.
-- **Test:** three cases of `TestStartScansTheIndexOnlyWithoutEvidence`.
+- **Test:** `TestStartRepairsZeroedFilesBeforeTheNodeIsHealthy`.

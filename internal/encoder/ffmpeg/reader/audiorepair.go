@@ -27,11 +27,12 @@ var fixedFrameCodecs = map[string]string{"aac": "A_AAC", "ac3": "A_AC3", "eac3":
 func (r *Reader) RepairAudio(timeRange media.TimeRange) (*AudioRepair, error) {
 	index, streams := r.Data.GetIndex(), r.Data.Description.Audio
 	ordinal := slices.IndexFunc(streams, func(audio *media.Audio) bool { return &audio.Stream == timeRange.Stream })
-	if ordinal < 0 || fixedFrameCodecs[timeRange.Stream.Codec] == "" || streams[ordinal].FrameStep == 0 {
+	switch {
+	case ordinal < 0 || fixedFrameCodecs[timeRange.Stream.Codec] == "" || streams[ordinal].FrameStep == 0:
 		return nil, nil
-	} else if r.flvFile != nil {
+	case r.flvFile != nil:
 		return r.repairFLVAudio(streams[ordinal], timeRange)
-	} else if !index.HasStream(timeRange.Stream.Index) {
+	case !index.HasStream(timeRange.Stream.Index):
 		return nil, nil
 	}
 	record, err := index.ReadCodecConfiguration(r.LoadPage, timeRange.Stream.Index)

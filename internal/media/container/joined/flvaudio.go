@@ -71,12 +71,12 @@ func findEarlierTag(reader *container.Reader, stream *media.Stream, milliseconds
 	for high-low > minSearchBytes && milliseconds-lowTime > interleaveMilliseconds {
 		share := float64(milliseconds-interleaveMilliseconds/2-lowTime) / float64(max(highTime-lowTime, 1))
 		offset := low + int64(float64(high-low)*min(max(share, minShare), 1-minShare))
-		tag, err := findFrameTag(reader, offset)
-		if err != nil {
+		switch tag, err := findFrameTag(reader, offset); {
+		case err != nil:
 			return 0, err
-		} else if tag.kind != 0 && tag.milliseconds <= milliseconds {
+		case tag.kind != 0 && tag.milliseconds <= milliseconds:
 			low, lowTime = tag.Start, tag.milliseconds
-		} else {
+		default:
 			high, highTime = offset, cmp.Or(tag.milliseconds, highTime)
 		}
 	}
