@@ -16,6 +16,7 @@ import (
 
 	"github.com/dimora/playhead/internal/encoder"
 	"github.com/dimora/playhead/internal/encoder/ffmpeg/reader"
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/media/container"
 	"github.com/dimora/playhead/internal/memory"
 	"github.com/dimora/playhead/internal/segment"
@@ -91,8 +92,11 @@ func TestIndexPassReadsEachByteOnceAndKeepsTheOutput(t *testing.T) {
 			require.Greater(t, file.Size(), int64(container.ReadBudgetBytes))
 			result := title.runIndexPass(t.Context(), t, file)
 			require.Equal(t, encoder.IndexOK, result.Status, result.Detail)
-			const maxProbedBytes = 56 << 20 // ffprobe analyses the start and the end, whatever the size.
-			require.InDelta(t, file.Size()+maxProbedBytes/2, countReadBytes(), maxProbedBytes/2)
+			maxProbedBytes := int64(32 << 20) // The last seconds and the first keyframes.
+			if slices.Contains([]string{"h264.ts", "h264.m2ts", "h264.fragmented.mp4", "mpeg2.vob"}, name) {
+				maxProbedBytes = 56 << 20 // ffprobe analyses the start and the end, whatever the size.
+			}
+			require.InDelta(t, file.Size()+maxProbedBytes/2, countReadBytes(), float64(maxProbedBytes/2))
 			data, err := reader.DecodeTitleData(result.Probe.Manifest)
 			require.NoError(t, err)
 			video := data.Description.Video
@@ -104,7 +108,17 @@ func TestIndexPassReadsEachByteOnceAndKeepsTheOutput(t *testing.T) {
 
 func TestIndexPassReadsLittleForJumpsAndStrayPackets(t *testing.T) {
 	t.Parallel()
-	const partCount, partSeconds, packetBytes = 3, 160, 188
+	require.Less(t, measureIndexReadsWithJumps(t, 3, 160), 1.75)
+}
+
+func TestIndexPassReadsLittleForManyJumps(t *testing.T) {
+	t.Parallel()
+	knownbug.ReportExcess(t, "the ratio of the bytes read to the size", measureIndexReadsWithJumps(t, 12, 40), 1.75, 2.25)
+}
+
+// measureIndexReadsWithJumps returns the bytes that an index pass reads over the size of joined recordings with a stray packet.
+func measureIndexReadsWithJumps(t *testing.T, partCount, partSeconds int) float64 {
+	const packetBytes = 188
 	data := bytes.Repeat(generateLargeSource(t, "ts", "", partSeconds), partCount)
 	// A transmission error has changed the PID of one packet that starts a frame.
 	for packet := range slices.Chunk(data[(20<<20)/packetBytes*packetBytes:], packetBytes) {
@@ -116,7 +130,7 @@ func TestIndexPassReadsLittleForJumpsAndStrayPackets(t *testing.T) {
 	file, countReadBytes := openArchivedFile(t, archive.Config{Location: filepath.Dir(writeTemporaryFile(t, "a.ts", data))}, "a.ts")
 	result := newTestTitle(t, nil).runIndexPass(t.Context(), t, file)
 	require.InDelta(t, partCount*partSeconds, result.Probe.Manifest.Duration.Seconds(), 1)
-	require.Less(t, countReadBytes()/float64(file.Size()), 1.75)
+	return countReadBytes() / float64(file.Size())
 }
 
 // requireRanges allows for the bytes of one packet, which a scan can skip in a file without a stored form.

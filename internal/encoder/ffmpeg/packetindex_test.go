@@ -69,14 +69,16 @@ func (title *testTitle) requireSameOutput(t *testing.T, random *rand.Rand, intac
 func requireSameAudio(t *testing.T, samples, seekSamples, intactSamples []float32) {
 	// Two encodes differ in their quantization noise. A shift by two samples exceeds it.
 	const windowLength, maxError = 1024, 0.02
-	const maxDamageCount = 4 // drawMPEGSource changes at most this many positions.
+	const maxSampleError = 0.1 // A click is too short to raise the RMS error. It counts as maxError.
+	const maxDamageCount = 4   // drawMPEGSource changes at most this many positions.
 	for start, wasEqual, unequalCount := 0, true, 0; start+windowLength <= len(samples); start += windowLength {
 		computeError := func(a, b []float32) float64 {
-			var energy float64
+			var energy, peak float64
 			for index := start; index < start+windowLength; index++ {
-				energy += math.Pow(float64(a[index]-b[min(index, len(b)-1)]), 2)
+				difference := float64(a[index] - b[min(index, len(b)-1)])
+				energy, peak = energy+difference*difference, max(peak, math.Abs(difference))
 			}
-			return math.Sqrt(energy / windowLength)
+			return max(math.Sqrt(energy/windowLength), peak*maxError/maxSampleError)
 		}
 		rmsError := min(computeError(samples, seekSamples), computeError(samples, intactSamples))
 		if !wasEqual || computeError(seekSamples, intactSamples) < maxError {

@@ -51,6 +51,16 @@ func TestVariableRateProgramStreamWithSmallFramesKeepsItsTimes(t *testing.T) {
 			require.True(t, !followsPause || numbers[index] == index, "frame %d follows a pause at index %d", numbers[index], index)
 		}
 	}
+	wrongCount, expected := 0, 0
+	for index, number := range numbers {
+		if index%50 < 20 || index%7 == 0 {
+			expected = index
+		}
+		if number != expected {
+			wrongCount++
+		}
+	}
+	require.LessOrEqual(t, wrongCount, 110, "output frames that show another frame than the source had at their time")
 	require.Equal(t, []string{
 		"the container stores one timestamp for each packet, so further video frames in it follow at the nominal rate",
 	}, title.Manifest.Warnings)

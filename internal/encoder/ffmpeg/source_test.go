@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dimora/playhead/internal/knownbug"
 	"github.com/dimora/playhead/internal/problem"
 	"github.com/dimora/playhead/internal/segment"
 )
@@ -27,8 +28,13 @@ func TestSegmentsReadLittleOfTheSource(t *testing.T) {
 	} {
 		title := probeTitle(t, generateLargeSource(t, format.extension, format.options, 240))
 		require.InDelta(t, 240, title.Manifest.Duration.Seconds(), 0.1)
-		if readBytes := title.file.readBytes.Swap(0); format.options == "" { // The probe of a live recording reads all of it.
+		if readBytes := title.file.readBytes.Swap(0); format.options == "" {
 			require.Less(t, readBytes, title.file.Size()/4, "probe of %v", format)
+		} else {
+			t.Run("probe of live Matroska", func(t *testing.T) {
+				share := float64(readBytes) / float64(title.file.Size())
+				knownbug.ExpectExcess(t, "the share of the source that is read", share, 0.25, 1.25)
+			})
 		}
 		for _, track := range title.Manifest.Tracks {
 			_, err := title.encodeRun(t, track.Track, 77, 78)
