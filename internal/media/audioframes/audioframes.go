@@ -46,6 +46,8 @@ type Stream struct {
 	LoadPage container.PageLoader
 	// GridOrigin is the container's timestamp of frame 0.
 	GridOrigin time.Duration
+	// IgnoresRateChanges yields the frames of release 15d1f199, which took another sample rate for jitter.
+	IgnoresRateChanges bool
 }
 
 // ReadFrames returns at least the frames with the numbers first to last. A frame
@@ -58,7 +60,7 @@ func (s Stream) ReadFrames(first, last int64) ([]Frame, error) {
 	}
 	radius := s.Audio.SampleRate * int64(maxJitterDuration/time.Second) / step
 	frames, err = s.ReadUncorrected(first-2*radius, last+2*radius)
-	if s.Audio.Codec == "aac" {
+	if s.Audio.Codec == "aac" && !s.IgnoresRateChanges {
 		markRateChanges(frames, s.Audio)
 	}
 	for rest := frames; len(rest) > 0; {

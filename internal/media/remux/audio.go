@@ -50,7 +50,7 @@ func (p audioPlan) getGridOrigin(source *Source, audio *media.Audio) time.Durati
 func (p audioPlan) newStream(source *Source, audio *media.Audio) audioframes.Stream {
 	return audioframes.Stream{
 		Audio: audio, Content: source.Content, Index: source.Index, LoadPage: source.LoadPage,
-		GridOrigin: p.getGridOrigin(source, audio),
+		GridOrigin: p.getGridOrigin(source, audio), IgnoresRateChanges: source.mode == modeDeclaredRate,
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	modeChecked copyMode = iota
 	// modeUnchecked yields the same bytes, without the checks that some releases have lacked.
 	modeUnchecked
+	// modeDeclaredRate is modeUnchecked of release 15d1f199, which noticed no change of an AAC sample rate.
+	modeDeclaredRate
 	// modeVerbatim is that of release f3079a9, which repaired neither packets nor timestamps.
 	modeVerbatim
 )
@@ -30,7 +32,7 @@ func (p *Plan) RebuildSegment(
 	if checking, hasChecks := source.Index.(container.CheckingIndex); hasChecks {
 		source.Index = checking.DisableChecks()
 	}
-	for _, source.mode = range []copyMode{modeUnchecked, modeVerbatim} {
+	for _, source.mode = range []copyMode{modeUnchecked, modeDeclaredRate, modeVerbatim} {
 		rebuilt, err := p.BuildSegment(&source, manifest, track, index)
 		if err == nil && isStored(rebuilt) || err != nil && problem.GetCode(err) != problem.UnsupportedMedia {
 			return rebuilt, err

@@ -14,7 +14,7 @@ const (
 	identityMarker = "identity"
 	identityFormat = "format-%d-node-%d-cluster-%016x"
 	// formatVersion covers the log, its commands and the index.
-	formatVersion = 8
+	formatVersion = 9
 	// Later formats only add to minFormatVersion, so an upgrade changes nothing but the marker.
 	minFormatVersion = 2
 )
