@@ -322,3 +322,7 @@ Still unlike the reference archive: all titles are MP4 with the index at the end
 
 ## The first table with long titles
 The question for one machine of 32 cores: with titles of up to 3 hours and slow nodes, where does the time of 5,000 viewers go, and which events make waits late?
+
+Four runs there left it open: with all 32 cores busy the host withheld up to 31% of their time, and the generators, on the same cores, fell behind.
+The question for 100 workers: with generators on machines of their own, is the peak clean after the changes to admission, remuxes, manifests and the store?
+And for the full size: where does the time go with titles of up to 3 hours, and do the store and the gateways' links still collapse after the cut?

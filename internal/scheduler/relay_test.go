@@ -15,7 +15,9 @@ func TestARestartedGatewayLearnsTheSessionsAndTheCapacity(t *testing.T) {
 	stopped, running, restarted := &gateway{}, &gateway{}, &gateway{}
 	scheduler := &server{gateways: map[dispatch.GatewayID]*gateway{1: stopped, 2: running}}
 	usage := demand.Usage{GatewayCount: 1, Load: 40, StartRate: 41, EndRate: 42, RetriedRate: 1, LatencySum: 3}
-	estimate := demand.CapacityEstimate{Capacity: 90, Age: time.Second, HasRecurred: true, BaseLatency: time.Millisecond, MeanRate: 80}
+	estimate := demand.CapacityEstimate{
+		Capacity: 90, Age: time.Second, HasRecurred: true, BaseLatency: time.Millisecond, MeanRate: 80,
+	}
 	state := &schedulerpb.GatewayState{Remuxes: schedulerpb.EncodeRemuxReport(usage, estimate)}
 	scheduler.relayBatchLocked(0, stopped, &schedulerpb.DemandBatch{State: state, PlayingSessionIds: []uint64{7}})
 	scheduler.relayBatchLocked(0, running, &schedulerpb.DemandBatch{State: state, RetainedSessionIds: []uint64{8}})

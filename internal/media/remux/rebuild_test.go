@@ -19,6 +19,7 @@ func TestSegmentThatWasStoredAcrossAChangeOfTheAACRateIsRebuilt(t *testing.T) {
 			start += 1000.0*media.AACFrameSamples/48000 - 1000.0*media.AACFrameSamples/44100
 		}
 	}
+	milliseconds[88] += 18 // Jitter, so that the verbatim mode has other bytes too.
 	track := &segment.TrackInfo{
 		Track:     segment.NewTrack(segment.KindAudio, 0).ToCopied(),
 		FrameRate: segment.FrameRate{Frames: 44100, Seconds: media.AACFrameSamples},
