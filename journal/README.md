@@ -28,6 +28,7 @@ Some files describe features that [only abf16724 has](recovered-work.md#what-onl
 | [cold-tier](cold-tier.md) | Packs in object storage, their index, and who may delete them |
 | [consensus-elections](consensus-elections.md) | Failover in under a second without spurious elections |
 | [consensus-recovery](consensus-recovery.md) | Every start is a recovery |
+| [cost-of-a-title](cost-of-a-title.md) | What a title in play costs gateways, workers and the store |
 | [cost-of-fixes](cost-of-fixes.md) | Originals and encodes, compared with 15d1f199 |
 | [delay-or-queue](delay-or-queue.md) | When a wait of remuxes limits newcomers to originals |
 | [encode-cost](encode-cost.md) | The CPU cost of a viewer |
@@ -76,6 +77,7 @@ Some files describe features that [only abf16724 has](recovered-work.md#what-onl
 | [paired-segments](paired-segments.md) | One call and one commit for a GOP and its audio |
 | [parts-between-workers](parts-between-workers.md) | Parts between workers, and one list of healthy workers |
 | [peak](peak.md) | The peak on one machine and on many, and where its time goes |
+| [plain-use-seeks](plain-use-seeks.md) | Seeks on four cores: long GOPs, ProRes and live Matroska |
 | [player-start](player-start.md) | The player: a faster start, and a seek bar with previews |
 | [playlist-attributes](playlist-attributes.md) | Target duration, declared bandwidth and IDR identifiers |
 | [policy-comparison](policy-comparison.md) | The policy against the baselines, in full |
@@ -89,9 +91,10 @@ Some files describe features that [only abf16724 has](recovered-work.md#what-onl
 | [purge-and-restore](purge-and-restore.md) | Which titles a purge selects, and one store after a partial restore |
 | [random-access](random-access.md) | Random access must equal a decode from the start |
 | [real-video-benchmark](real-video-benchmark.md) | Real video as the benchmark |
-| [reference-archive](reference-archive.md) | Sealed chunks in S3 as the benchmark, and every run on machines |
 | [recovered-work](recovered-work.md) | What was kept of the work that CI refused, and the features that only abf16724 has |
+| [reference-archive](reference-archive.md) | Sealed chunks in S3 as the benchmark, and every run on machines |
 | [remux-cost](remux-cost.md) | The cost of a viewer of an original |
+| [remux-tiers](remux-tiers.md) | Tiers for remuxes, and the prefetch |
 | [resident-encoder](resident-encoder.md) | A resident encoder process |
 | [restore-and-upgrade-test](restore-and-upgrade-test.md) | An independent test of restores, upgrades and the proxy |
 | [restore-epochs](restore-epochs.md) | Epochs: no URL has other bytes after a restore |
@@ -129,6 +132,7 @@ Some files describe features that [only abf16724 has](recovered-work.md#what-onl
 | [store-buffer-test](store-buffer-test.md) | An independent test of the store's buffer |
 | [store-copies](store-copies.md) | Whole copies or erasure coding |
 | [store-grants](store-grants.md) | Store nodes grant bytes, and workers write the shards |
+| [store-lagging-nodes](store-lagging-nodes.md) | Routing around store nodes that lag |
 | [store-life-cycle](store-life-cycle.md) | The life cycles of the store, its members and its titles |
 | [store-overload](store-overload.md) | Congestion collapse of the store |
 | [store-slow-nodes](store-slow-nodes.md) | When a store node is left out, and publishes beside saturating reads |
@@ -150,6 +154,7 @@ Some files describe features that [only abf16724 has](recovered-work.md#what-onl
 | [viewer-experience](viewer-experience.md) | Stage times, players' reports and a truthful status |
 | [viewer-test](viewer-test.md) | An independent test of previews, chapters, embedding and reported experience |
 | [web-player](web-player.md) | The player: hls.js against segments that do not exist yet |
+| [where-time-goes](where-time-goes.md) | The table of the peak, with long titles |
 | [worker-overhead](worker-overhead.md) | What a worker spends besides encoding |
 | [workloads](workloads.md) | Workloads and the viewer model |
 | [wrong-answers](wrong-answers.md) | An independent check of the wrong answers of c36299b against their tests |
