@@ -57,6 +57,12 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 // comparisons lets the concurrent calls of a client share their health checks, which would multiply a slow gateway's load.
 var comparisons singleflight.Group
 
+// comparison is a result of comparisons. Its key names the address of client, which no other Client may get until it has ended.
+type comparison struct {
+	client     *Client
+	otherIndex int
+}
+
 // detectSilence watches the call to the last of calledIndexes until ctx ends. It keeps the call if the others are as slow.
 func (c *Client) detectSilence(
 	ctx context.Context, cancel context.CancelCauseFunc, gateways []gateway, calledIndexes []int, hasProgress *atomic.Bool,
@@ -77,16 +83,18 @@ func (c *Client) detectSilence(
 			if err != nil {
 				time.Sleep(healthCheckInterval)
 			}
-			return other, err
+			return comparison{client: c, otherIndex: other}, err
 		})
 		select {
 		case result := <-results:
 			if delay = 0; errors.Is(result.Err, errAnswered) || hasProgress.Load() {
 				answeredAt = time.Now().Add(-healthCheckInterval)
 			} else if result.Err == nil {
-				cancel(silentGatewayError{baseURL: target.baseURL, responsiveIndex: result.Val.(int)})
+				cancel(silentGatewayError{baseURL: target.baseURL, responsiveIndex: result.Val.(comparison).otherIndex})
+				return
 			}
 		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -111,6 +111,7 @@ func replayTrace(t *testing.T, cluster testCluster, config Config) (result *repo
 		measured, err := Run(t.Context(), config)
 		require.NoError(t, err)
 		result = report.Build(config.Trace, measured)
+		time.Sleep(time.Minute) // The client's last health checks outlast their calls.
 	})
 	return result
 }
