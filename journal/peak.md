@@ -247,7 +247,7 @@ I did not run one generator with 5,000 viewers of these titles: read `generator_
 At 100 and 800 workers, the worst 30 s have a load of 0.44 and 0.33.
 
 ## Commands and cost
-**None of these has been run at its size.** The times are estimates from the small runs, and from the 19,000 records a second of the earlier copy. `stage_s` of a run on 100 workers will correct them.
+The times below were estimates. [The runs](where-time-goes.md) have the measured ones.
 
 ```sh
 playhead-bench peak archive run-1 --failover client    # One machine of 32 cores: about 9 minutes, and 20 GiB of disk.

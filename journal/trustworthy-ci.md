@@ -96,3 +96,12 @@ A model that wrote none of these changes compared each with its earlier form.
 | abf16724: a full store is no fault of the gateway, watch time follows the playhead, jobs age while a gateway runs, and a leader applies later | They assert the changed behaviour as exactly | Unchanged |
 | abf16724: the three tests of deadlines behind nginx and of admission run in parallel | The same limits, with more load. The hold of 5 s replaces a script with the same limit | Unchanged |
 | The other removed lines of abf16724 and 607091cc, without `meter_test.go` | Changed signatures, moved code, or stricter | Unchanged |
+
+## The first whole run on 8 cores
+
+At 01c9fd43, the package tests took 15 minutes with their compilation, and the end-to-end tests 20.
+
+| Failure | Cause | Change |
+|---|---|---|
+| Two tests of the client's failover | [Shared health checks](bugs/health-checks-multiply-load.md): one outlasted a test in virtual time, and one was probably joined by another client | That test waits for it, and a check keeps its client alive |
+| The scenario `restore-merged` counted no merge. It had no violation | Counters were read at every fifth second of a process, and this scenario restarts the store about every 5 s. The run saw 3,654 moved bytes | A store node's counters are read every second |

@@ -37,15 +37,18 @@ func (n *node) recordSamples(ctx context.Context) {
 	previousDelays := readRunQueueDelays(n.process.Load().Process.Pid)
 	for count, start := 1, time.Now(); wait.Sleep(ctx, sampleInterval) == nil; count, start = count+1, time.Now() {
 		sample := &history.Sample{Node: n.Name, PID: n.process.Load().Process.Pid}
+		// A store node's counters are read each time, because some scenarios restart it more often than the others are scraped.
+		if count%samplesPerScrape == 0 || n.Role == launcher.RoleStore {
+			sample.Counters = n.scrapeMetrics(ctx)
+		}
 		if count%samplesPerScrape == 0 {
-			sample.Gauges = n.scrapeMetrics(ctx)
+			sample.Gauges = maps.Clone(sample.Counters)
+			maps.DeleteFunc(sample.Gauges, func(name string, _ float64) bool { return checker.GaugeTolerances[name] == 0 })
 			if n.Role == launcher.RoleGateway {
 				sample.ClientConnectionCount = countConnections(n.Address)
 			}
-			sample.Counters = maps.Clone(sample.Gauges)
-			maps.DeleteFunc(sample.Counters, func(name string, _ float64) bool { return !slices.Contains(sampledCounters, name) })
-			maps.DeleteFunc(sample.Gauges, func(name string, _ float64) bool { return checker.GaugeTolerances[name] == 0 })
 		}
+		maps.DeleteFunc(sample.Counters, func(name string, _ float64) bool { return !slices.Contains(sampledCounters, name) })
 		delays := readRunQueueDelays(sample.PID)
 		for thread, delay := range delays {
 			sample.RunQueueSeconds += (delay - previousDelays[thread]).Seconds()
