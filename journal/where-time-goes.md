@@ -11,7 +11,7 @@ AMD EPYC virtual machines on shared hosts. Traffic between machines passes throu
 | Run | Commit | Workers; viewers | Late waits | What it showed |
 |---|---|---|---|---|
 | 10 | 6c5b80c0 | 18; 5,000, one machine | Void | The generator ran out of ports: 59,000 in TIME_WAIT |
-| 11 | 6c5b80c0 | The same | Void | Gateways were 85 to 90% busy after 40 s. The generator reached 10.8 GB, and was killed for lack of memory |
+| 11 | 6c5b80c0 | The same | Void | The host withheld 30%. The generator reached 10.8 GB, and was killed for lack of memory |
 | 12 | Unmerged work | The same | Void | The generator reached its 20,000 descriptors, and its event loop fell minutes behind |
 | 13 | Unmerged work | 17; 3,000, one machine | 46% | The host withheld 19 to 31%, and the generators lagged by up to 32 s. This led to [the client's health checks](bugs/health-checks-multiply-load.md) |
 | 14 | aa17bede | 17; 5,000, one machine | 74,512 of 405,235 | Below |
@@ -79,7 +79,7 @@ The machines mostly waited, and for the store.
 1. **Commits are slow at 12,000 a second, and slower beside maintenance.** Their mean was 14 ms at 1,600 a second, and 73 ms at 12,400. It rose to 204 ms in the 5 s in which cold moves began, without any fault,
    and to 389 ms while three nodes copied snapshots. Those took 40 to 63 s. Of the 19,079 late waits at the end, 4,769 were newcomers', and 5,808 starts were deferred for the store.
    A commit takes [1.45 ms of CPU time over nine nodes](store-lagging-nodes.md). No profile was taken at this size, so it is unknown which serial step is full.
-2. **The store's disks were too small.** They hold 23 GB, and the copied index took about 10. They passed 80% in the cut and 90% at its end, where moves no longer yield to commits.
+2. **The store's disks were too small.** They hold 23 GB, and the copied index took about 10. In the cut they passed 80%, from which moves no longer yield to commits, and at its end 90%.
    So this run cannot separate the return of a zone from full disks. The next needs fewer stored bytes, or larger disks.
 3. **Remuxing ahead stops when it is needed.** From the killed scheduler on, there were 9,000 cold waits a second instead of 3,000. The guess is that slow commits close the window of spare remuxes.
 4. **One slow machine had 5,314 late waits.** Its generator shares its cores and link, so its viewers cannot leave it. Gateways that were stopped half of the time, beside a generator that was not, had the mean fetch time of the others.
