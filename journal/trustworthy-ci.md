@@ -99,9 +99,9 @@ A model that wrote none of these changes compared each with its earlier form.
 
 ## The first whole run on 8 cores
 
-At 01c9fd43, the package tests took 15 minutes with their compilation, and the end-to-end tests 20.
+At 01c9fd43, the run took 47 minutes: 15 for the package tests with their compilation, 20 for the end-to-end tests, and 12 for the linters and the race detector.
 
 | Failure | Cause | Change |
 |---|---|---|
-| Two tests of the client's failover | [Shared health checks](bugs/health-checks-multiply-load.md): one outlasted a test in virtual time, and one was probably joined by another client | That test waits for it, and a check keeps its client alive |
-| The scenario `restore-merged` counted no merge. It had no violation | Counters were read at every fifth second of a process, and this scenario restarts the store about every 5 s. The run saw 3,654 moved bytes | A store node's counters are read every second |
+| Two tests of the client's failover | [Shared health checks](bugs/health-checks-multiply-load.md): one outlasted a test in virtual time, and one was joined by another client | That test waits for it, and a check keeps its client alive |
+| The scenario `restore-merged` counted no merge. It had no violation | Counters were read at every fifth second of a process, and this scenario restarts the store about every 5 s. The run saw 3,654 moved bytes | A store node's counters are read every second. Four runs then counted 9 to 19 merges |
